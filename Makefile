@@ -130,7 +130,7 @@ test-sim: build-sim
 build-sim:
 	cargo test -p moorings-sim --no-run
 
-# tests/faults/test_check.py breaks the last on purpose.
+# tests/judges/test_check.py breaks the last on purpose.
 build-tests:
 	$(TEST_RUST) --no-run
 	cargo build --profile test -p moorings-cli

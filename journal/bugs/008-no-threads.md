@@ -12,6 +12,6 @@ Taking page faults ahead is only a help, and is left out if its thread can't sta
 **Cost.** Two more idle threads in a node, and a third with etcd. Those that a burst started stay. Each stripe of a long pull starts a thread, where it often reused one; we did not measure that.
 At the limit a node still can't take a new worker or command, and one that can't start its first threads still ends before it has joined.
 
-**Test.** `tests/operations/test_thread_limit.py` has the kernel refuse a node's new threads, for each of the four uses.
+**Test.** `tests/launching/test_surroundings.py` has the kernel refuse a node's new threads, for each of the four uses.
 
 **Attacked.** A second reader only read the fix, and reran its script and its tests, the tests under load.

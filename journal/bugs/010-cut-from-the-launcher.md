@@ -10,6 +10,6 @@
 
 **Cost.** One more idle process beside the launcher. If the launcher's whole host is lost, the nodes last until the batch system or mpirun ends them.
 
-**Test.** `test_nodes_keep_their_values_while_the_launchers_port_refuses_them` in `tests/operations/test_run.py`. `test_a_killed_launcher_leaves_no_node` and `test_nodes_stop_when_all_that_started_them_is_killed` show that nodes still stop.
+**Test.** `test_nodes_keep_their_values_while_the_launchers_port_refuses_them` in `tests/launching/test_run.py`. `test_a_killed_launcher_leaves_no_node` and `test_nodes_stop_when_all_that_started_them_is_killed` show that nodes still stop.
 
 **Attacked.** A second reader killed the launcher outright, after a pause of 8 s, and behind a firewall that refused its port. Nothing of the job was left after 0.2 s, or 10 s with the firewall. A job whose undertaker was killed ran on, and ended as usual.

@@ -17,7 +17,7 @@ Without that limit one message to every host could copy tens of gigabytes in one
 
 **Cost.** The wire format has a new message. Carried bytes go with each message, even to a host that has them, and count towards the link's 4 MiB throttle. A drain waits for a silent receiver until it answers or is expelled.
 
-**Test.** In `tests/api/test_carried.py`, `test_a_carried_value_that_has_reached_a_host_outlives_its_senders` and `test_a_drain_waits_for_the_mail_that_its_host_has_yet_to_deliver` fail on the old code.
+**Test.** In `tests/handoffs/test_carried_values.py`, `test_a_carried_value_that_has_reached_a_host_outlives_its_senders` and `test_a_drain_waits_for_the_mail_that_its_host_has_yet_to_deliver` fail on the old code.
 The oracles of the model and the simulator excused any message from a lost host. Both now demand one that had arrived with nothing left to pull, and both catch the new flaw `NoEnclosure`.
 
 **Checks replaced.** None is weaker. Two traps in `traps/fetching.rs` and the model's start `CarriedOnItsWay` are about bytes that must be pulled from the sender, so they now send with `pass_bare`, as a crowded link does. Their assertions are unchanged.

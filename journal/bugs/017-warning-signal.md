@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_warning_to_every_process_of_a_job_leaves_its_values` in `tests/operations/test_run.py`, and `test_a_node_that_is_run_by_hand_outlasts_a_batch_systems_warning` in `tests/operations/test_launcher.py`.
+**Test.** `test_a_warning_to_every_process_of_a_job_leaves_its_values` in `tests/launching/test_run.py`, and `test_a_node_that_is_run_by_hand_outlasts_a_batch_systems_warning` in `tests/launching/test_local_clusters.py`.
 
 **Attacked.** A second reader sent `SIGUSR1` to every descendant of a job of three nodes, their janitors included. None ended.

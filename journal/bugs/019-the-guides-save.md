@@ -10,7 +10,7 @@
 
 **Cost.** A save that is overtaken raises `FileNotFoundError`.
 
-**Test.** `test_the_guides_save_that_was_overtaken_changes_nothing` in `tests/operations/test_docs.py` runs the function as the page has it. So does `test_of_two_of_the_guides_saves_that_begin_together_one_is_made`.
+**Test.** `test_the_guides_save_that_was_overtaken_changes_nothing` in `tests/project/test_docs.py` runs the function as the page has it. So does `test_of_two_of_the_guides_saves_that_begin_together_one_is_made`.
 
 **Attacked.** A second reader went through the orders of two saves on paper, and found none in which the older lookup renames last. Only the test and the first script were run.
 A tester showed that two saves that began together removed each other's drafts, so that neither was made, and added the numbers.

@@ -22,7 +22,7 @@ longer stop the program.
 **Cost.** A section whose first index has gaps is copied with one `memcpy` for each element. That was not
 timed. The module now needs `CFI_address`, which is part of Fortran 2018; Flang was not tried again.
 
-**Test.** `tests/integrations/test_fortran_forms.py` puts 28 forms directly, by an associate name, by a pointer and through
+**Test.** `tests/languages/test_fortran_arrays.py` puts 28 forms directly, by an associate name, by a pointer and through
 three kinds of dummy, and compares each with NumPy.
 
 **Given up.** An empty section whose last range ends two before it starts, `a(:, 3:1)` or `handles(3:1)`, is refused, though the guide takes any array. It was not taken before

@@ -12,6 +12,6 @@ receives goes through `shm/descriptors.rs`, which fills 0, 1 and 2 for that mome
 
 **Cost.** Two more system calls for each descriptor, at `connect` and at a fork.
 
-**Test.** `test_what_is_printed_to_closed_streams_reaches_no_value` in `tests/api/test_inherited_arrays.py`, with the streams closed before connecting and before forking.
+**Test.** `test_what_is_printed_to_closed_streams_reaches_no_value` in `tests/processes/test_inherited_arrays.py`, with the streams closed before connecting and before forking.
 
 **Attacked.** A second reader found a relative: a worker that closes our descriptors and opens files under their numbers. See [bug 150](150-reused-descriptor-numbers.md).

@@ -16,7 +16,7 @@ descriptors. The library also checks that a number still means the store before 
 The node learns of a child's end by looking, 256 children every 200 ms. A node needs `/proc`. In a worker without it, all children share one mark, so what they
 inherit stays until the worker and the last of them have ended.
 
-**Test.** `test_an_array_outlasts_its_processs_descriptors` and `test_an_array_outlasts_its_processs_descriptors_and_then_its_nodes_death` in `tests/api/test_inherited_arrays.py`, for a child, a grandchild and the worker itself.
+**Test.** `test_an_array_outlasts_its_processs_descriptors` and `test_an_array_outlasts_its_processs_descriptors_and_then_its_nodes_death` in `tests/processes/test_inherited_arrays.py`, for a child, a grandchild and the worker itself.
 
 **Attacked.** The marks held under the random forks of [bug 94's attack](094-a-killed-nodes-memory.md). The check on a descriptor's number covered only the store, and could not tell two openings of it apart:
 that is [bug 150](150-reused-descriptor-numbers.md).

@@ -11,6 +11,6 @@ garbage, the node keeps all its pins for its later children.
 
 **Cost.** None beyond bug 32's.
 
-**Test.** `test_a_fork_needs_no_descriptor_of_the_nodes` in `tests/api/test_inherited_arrays.py`.
+**Test.** `test_a_fork_needs_no_descriptor_of_the_nodes` in `tests/processes/test_inherited_arrays.py`.
 
 **Attacked.** A second reader only read the fix, and ran its test on busy cores.

@@ -17,7 +17,7 @@ That also mends [bug 101](101-reused-unpickler.md), and two relatives: a pickle 
 **Cost.** From a plain pickle's first handle to the end of that call, the thread is traced, so Python code in it runs more slowly. A debugger or a coverage tool still gets every event. One that takes the frame over meanwhile
 can leave the tickets open. A message with handles whose body has a class or is a pickle costs a duplicate and a drop for each handle. The form of a pickled handle has changed.
 
-**Test.** `tests/api/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`. For kept unpicklers, `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` and the three after it.
+**Test.** `tests/processes/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`. For kept unpicklers, `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` and the three after it.
 
 **What remains.** A signal after the last look is raised in the caller's code, [when it has the result](332-signal-in-the-last-step.md). A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What the code of a plain pickle or of a fetched value has done by then, such as loading a ticket of its own, is not undone, but for [a plain pickle in `__setstate__`](317-interrupted-after-an-inner-pickle.md).
 
@@ -32,6 +32,6 @@ A third reader found that this left two tickets for good, though their loads had
 Closing a worker on that thread now makes such loads final, and a child is inside no body. `test_a_ticket_that_a_bodys_code_has_loaded_is_spent` failed before, both ways. The replaced check is as strict.
 A fourth reader read that mend, ran its test on busy cores, and made no new attack.
 
-A tester of the tracing ran the quick tests of `tests/api/test_interruptions.py` on Python 3.12.1 and 3.13.0, and all passed. On those and 3.11, eight ways of loading were interrupted and tried again, among them `dill`, a generator and a coroutine.
+A tester of the tracing ran the quick tests of `tests/processes/test_interruptions.py` on Python 3.12.1 and 3.13.0, and all passed. On those and 3.11, eight ways of loading were interrupted and tried again, among them `dill`, a generator and a coroutine.
 That was alone, under `cProfile`, each core of `coverage`, `trace`, `pdb` and `line_profiler` 5, and beside loading threads and suspended greenlets. No ticket was lost or left. An editor's debugger was not tried.
 The tester found bugs [315](315-python-runs-out-of-tracing.md), [317](317-interrupted-after-an-inner-pickle.md) and [319](319-a-profiler-in-c.md).

@@ -13,7 +13,7 @@ The client's own making of tickets again has gone.
 **Cost.** Each load of an open ticket sends one more question to each owner, which nobody waits for. Each load that is not reusable sends its node one more request. A `loads` that raises `BadMessage` now leaves its ticket in force.
 What nodes say has changed (`TicketOp::Spend`, `TicketOp::Reopen`, `Term::Spent`), and so has what a worker says (`Request::Settle`, the `ttl` of `Call::Load`).
 
-**Test.** `test_an_open_ticket_outlasts_a_loader_that_is_killed` and `test_a_load_that_is_taken_back_does_not_open_what_another_has_spent` in `tests/api/test_interruptions.py`; `a_load_that_does_not_return_leaves_an_open_ticket_open` in the protocol's traps; a model check with two loads, an abandonment and an exit.
+**Test.** `test_an_open_ticket_outlasts_a_loader_that_is_killed` and `test_a_load_that_is_taken_back_does_not_open_what_another_has_spent` in `tests/tickets/test_interrupted_loads.py`; `a_load_that_does_not_return_leaves_an_open_ticket_open` in the protocol's traps; a model check with two loads, an abandonment and an exit.
 
 **Checks replaced.** The audit's `has_ended` let any other worker's failed load explain `HandleExpired`. Now none does. A load with no recorded end still does, as it may have returned just before the kill.
 Its `ticket_end` let an open ticket hold for as long as a worker lived that had given up a load, and start its `ttl` again. Now it allows neither. The model's `may_linger` demanded that a dead worker's load spend the ticket. Now `relying_on` demands that it does not.

@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that of bug 35.
 
-**Test.** `test_an_interrupted_pickle_whose_earlier_handle_became_carried_expels_nobody` in `tests/api/test_interruptions.py`.
+**Test.** `test_an_interrupted_pickle_whose_earlier_handle_became_carried_expels_nobody` in `tests/tickets/test_interrupted_loads.py`.
 
 **Attacked.** A second reader took back loads whose handles the program had dropped or loaded again, and no worker was expelled. The carried case was only rerun.

@@ -14,7 +14,7 @@ An earlier fix called the message off by its last byte. But another thread's req
 **Cost.** Such a send now raises `Timeout` if the node does not take it in time, and 100 ms of grace. It raises `HandleDropped` if another thread drops one of its handles while it waits. It goes through its handles twice, and takes one more request.
 `Request::Send` has one more field, and `Request::Release` is new.
 
-**Test.** `test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing` and `test_a_long_send_that_raises_has_sent_nothing_though_another_call_came_behind_it` in `tests/api/test_interruptions.py`.
+**Test.** `test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing` and `test_a_long_send_that_raises_has_sent_nothing_though_another_call_came_behind_it` in `tests/processes/test_interruptions.py`.
 `test_a_long_send_goes_by_what_its_handles_are_as_it_ends` changes a handle while its message is staged.
 
 **Attacked.** A second reader saw the tests of the earlier fix fail on the old code, and broke that fix with a handler that makes a call before it raises.

@@ -15,7 +15,7 @@ was found by name.
 **Cost.** It reads cloudpickle's private table of the classes that it has met.
 
 **Test.** `test_receiving_an_instance_leaves_an_imported_class_of_that_name_alone` and
-`test_a_class_is_not_rewound_when_its_instance_comes_home`, in `tests/integrations/test_notebooks.py`.
+`test_a_class_is_not_rewound_when_its_instance_comes_home`, in `tests/notebooks/test_classes.py`.
 
 **Attacked.** A second reader sent a local class out by cloudpickle, as Dask does, and had its instance sent home. The class was rewound, since Moorings had never sent it and took it for new.
 Now a class counts as made here only if cloudpickle had not met it: `test_a_class_that_left_by_another_route_is_not_rewound_either`.

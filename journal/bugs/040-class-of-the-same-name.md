@@ -14,7 +14,7 @@ own rule.
 **Cost.** A process that lacks a class and passes an instance on can't vouch for the name. So a third process
 that has a class of that name gets a second one, unless the definition began there.
 
-**Test.** `test_an_instance_never_becomes_another_class_of_the_same_name` in `tests/integrations/test_notebooks.py`, by
+**Test.** `test_an_instance_never_becomes_another_class_of_the_same_name` in `tests/notebooks/test_classes.py`, by
 put, message, ticket and published name.
 
 **Attacked.** A second reader defined `Row` again *between* the put and the fetch, and got `lat=-30`. Dataclasses with slots and enumerations were misread too. The name now goes with the

@@ -16,7 +16,7 @@ array that hides nothing, as netCDF readers often return, is given as its data.
 Otherwise the mask is read once.
 
 **Test.** `test_numpy_never_computes_with_what_lies_under_a_mask` and
-`test_numpy_takes_a_masked_array_that_hides_nothing`, in `tests/integrations/test_numpy.py`.
+`test_numpy_takes_a_masked_array_that_hides_nothing`, in `tests/values/test_numpy.py`.
 
 **Attacked.** A second reader found that `np.ma.getmaskarray`, `count_masked` and `is_masked` still said that nothing was masked, as they never ask for the array. A handle now has the
 `_mask` that they look for, and the first test checks them. Ufuncs, lists of handles and `xarray.DataArray` were refused as they should be. The refusal of `np.asarray` was kept: NumPy

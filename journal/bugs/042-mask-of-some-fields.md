@@ -14,6 +14,6 @@ objects too.
 **Cost.** A body that goes to pickle makes one more Python call for each instance in it. That was not timed.
 
 **Test.** `test_some_fields_of_a_masked_table_keep_their_mask` and the seeded random arrays, in
-`tests/api/test_random_arrays.py`.
+`tests/values/test_random_arrays.py`.
 
 **Attacked.** A second reader sent reordered, nested and strided selections by put, part and message, inside a list and beside a lambda. Each kept its mask.

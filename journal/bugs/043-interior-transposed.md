@@ -15,7 +15,7 @@ axis of length 1 has strides that may say either; a handle's parts never do.
 **Cost.** A part of a Fortran array that used to be stored in C order is now in Fortran order, so C and
 Fortran see its indices the other way round, as on the other hosts.
 
-**Test.** `test_a_part_is_stored_in_its_arrays_order_on_every_host` in `tests/api/test_random_arrays.py`, on a
+**Test.** `test_a_part_is_stored_in_its_arrays_order_on_every_host` in `tests/values/test_random_arrays.py`, on a
 host with the value and one without.
 
 **Attacked.** A second reader put 1,500 random parts, with reversed axes and steps beyond the end, on four hosts. Each had one layout everywhere. A single row that NumPy itself cuts with a

@@ -11,6 +11,6 @@ names.
 
 **Cost.** Each fetch of a structured or masked array unpickles its layout.
 
-**Test.** `test_renaming_the_fields_of_one_array_renames_no_others` in `tests/api/test_random_arrays.py`.
+**Test.** `test_renaming_the_fields_of_one_array_renames_no_others` in `tests/values/test_random_arrays.py`.
 
 **Attacked.** A second reader renamed the fields of `handle.dtype` and of a part, and no other changed. A handle in a dtype's metadata failed at the second fetch: see bug 185.

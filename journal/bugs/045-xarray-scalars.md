@@ -12,6 +12,6 @@ original, so it changed afterwards.
 **Cost.** Indexes and attributes are copied once.
 
 **Test.** `test_scalars_are_read_when_they_are_stored` and
-`test_what_was_stored_does_not_change_with_the_original`, in `tests/integrations/test_xarray.py`.
+`test_what_was_stored_does_not_change_with_the_original`, in `tests/values/test_xarray.py`.
 
 **Attacked.** A second reader changed a scalar, a scalar coordinate, a list in an array of objects and a list in the attributes after `store`. None of it showed.

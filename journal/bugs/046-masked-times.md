@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Test.** `test_a_masked_array_that_has_been_shown_can_be_fetched` in `tests/api/test_random_arrays.py`.
+**Test.** `test_a_masked_array_that_has_been_shown_can_be_fetched` in `tests/values/test_random_arrays.py`.
 
 **Attacked.** A second reader found that such an array in a message, a ticket or a published name still could not be loaded, as those use NumPy's own pickle. They now leave out the fill value
 too, and the test goes by every route.

@@ -13,7 +13,7 @@ are `intent(inout)`.
 
 **Cost.** None. The header's declarations are the same.
 
-**Test.** `test_an_argument_may_lie_in_the_result` in `tests/integrations/test_c.py`, and
-`test_a_message_can_be_replaced_by_the_one_that_it_names` in `tests/integrations/test_fortran_forms.py`.
+**Test.** `test_an_argument_may_lie_in_the_result` in `tests/languages/test_c.py`, and
+`test_a_message_can_be_replaced_by_the_one_that_it_names` in `tests/languages/test_fortran_arrays.py`.
 
 **Attacked.** A second reader ran its tests and the script that first showed it, and read the Fortran side. Nothing else was tried.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a message is unpickled twice.
 
-**Test.** `test_a_bad_message_behind_good_ones_is_reported_to_its_own_receiver` in `tests/api/test_interruptions.py`, blocking and with asyncio.
+**Test.** `test_a_bad_message_behind_good_ones_is_reported_to_its_own_receiver` in `tests/processes/test_interruptions.py`, blocking and with asyncio.
 
 **Attacked.** A second reader read the fix and reran its test, and found nothing.

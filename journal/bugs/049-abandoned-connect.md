@@ -10,6 +10,6 @@
 
 **Cost.** None. A client that gives up in the instant in which its answer is on the way has still replaced the worker that it asked to replace.
 
-**Test.** `test_a_connect_that_timed_out_takes_no_name_later` in `tests/api/test_restarting.py`.
+**Test.** `test_a_connect_that_timed_out_takes_no_name_later` in `tests/names/test_workers.py`.
 
 **Attacked.** A second reader cancelled an `aio` connect, forked while a connect waited, and paused the client past its deadline. No connect that failed took the name. One that was paused, and whose node woke first, succeeded late, and said so.

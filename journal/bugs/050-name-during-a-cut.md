@@ -10,7 +10,7 @@
 
 **Cost.** A named `connect` takes three more calls to the registry, and a lookup one more. A node that remembers a name makes 2.5 more reads a second. The registry has a new key, `claims`.
 
-**Test.** `test_senders_follow_a_name_to_a_host_that_they_cannot_hear` in `tests/api/test_restarting.py`.
+**Test.** `test_senders_follow_a_name_to_a_host_that_they_cannot_hear` in `tests/names/test_workers.py`.
 
 **What remained.** A sender whose own node is paused, or reaches neither the registry nor the new holder, can't learn of the take-over. That was [bug 137](137-sender-that-cannot-learn-of-a-take-over.md), and such a sender now waits.
 

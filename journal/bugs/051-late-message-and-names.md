@@ -10,7 +10,7 @@
 
 **Cost.** A few bytes in the first message to each receiver. The envelope, and what a node says to its workers, have changed.
 
-**Test.** `test_a_late_message_gives_no_name_back_to_its_sender` in `tests/api/test_restarting.py`.
+**Test.** `test_a_late_message_gives_no_name_back_to_its_sender` in `tests/names/test_workers.py`.
 
 **Attacked.** A second reader went through the orders in which swaps, numbers and lookups can come, and found no hole. That was by reading; the test and the script that first showed it were rerun under load.
 Another took one name over 25 times between two hosts, with pauses, late messages from the replaced holders and a `recv` waiting on the name. Each message came from, and went to, the newest holder.

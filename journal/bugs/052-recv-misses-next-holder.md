@@ -10,6 +10,6 @@
 
 **Cost.** Such a `recv` has its node read the name four times a second, as one that waits for a first holder always did.
 
-**Test.** `test_a_recv_that_waits_on_a_vacant_name_follows_its_next_holder` in `tests/api/test_restarting.py`.
+**Test.** `test_a_recv_that_waits_on_a_vacant_name_follows_its_next_holder` in `tests/names/test_workers.py`.
 
 **Attacked.** A second reader went through the orders in which swaps, numbers and lookups can come, and found no hole. That was by reading; the test and the script that first showed it were rerun under load.

@@ -10,7 +10,7 @@
 
 **Cost.** With a silent host, `workers()` takes up to `expel_after`, or raises `Timeout`.
 
-**Test.** `test_workers_waits_for_a_paused_host_and_leaves_nobody_out` in `tests/api/test_restarting.py`.
+**Test.** `test_workers_waits_for_a_paused_host_and_leaves_nobody_out` in `tests/names/test_workers.py`.
 
 **Checks replaced.** The audit's judge let a list leave out the workers of a troubled host, and let no such host explain a `Timeout`. Now the list must have every live worker, and a host that is silent explains the wait.
 

@@ -31,7 +31,7 @@ The warning ends once the group is lost, which a restart of its keepers also cau
 
 A narrower contract did not end this, so it is in the known issues again. Once the keepers are known to be dead, `status` says that nothing is lost.
 
-`test_a_lost_value_that_only_an_open_ticket_holds_is_counted`, in `tests/faults/test_what_goes_unnoticed.py`, is expected to fail.
+`test_a_lost_value_that_only_an_open_ticket_holds_is_counted`, in `tests/membership/test_silent_hosts.py`, is expected to fail.
 
 ## How it ended
 

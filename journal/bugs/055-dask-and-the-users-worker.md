@@ -10,6 +10,6 @@
 
 **Cost.** One more worker in each process. A handle of another worker is handed over to that one by a ticket, so submitting or returning it takes two more ticket calls.
 
-**Test.** `test_closing_a_worker_of_ones_own_takes_no_handle_from_dask` in `tests/integrations/test_dask.py`.
+**Test.** `test_closing_a_worker_of_ones_own_takes_no_handle_from_dask` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A second reader restarted the scheduler's node, and a Dask worker's, with listed and with carried values. Old results, new results and new arguments all read rightly afterwards.

@@ -11,7 +11,7 @@ part it from whatever its lock guards. A handle in one of those has two owners, 
 
 **Cost.** In threads, each argument and result is searched for handles. A handle with two owners keeps its value until it is collected.
 
-**Test.** The first three `test_in_threads_…` in `tests/integrations/test_dask.py`.
+**Test.** The first three `test_in_threads_…` in `tests/with_dask/test_tasks.py`.
 
 **Given up.** `drop` is promised to make a handle raise `HandleDropped`, and one with two owners goes on fetching, even after Dask has let go of it. The value is right, and is freed late.
 That is `test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, which is expected to fail.
@@ -31,6 +31,6 @@ Another read the argument for giving up, and agrees: two owners of one object ma
 
 A narrower contract did not end this, so it is in the known issues again. Plain Dask also gives every reader the same object. A passing test still records today's behaviour, and must go with a fix.
 
-`test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+`test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, in `tests/with_dask/test_side_paths.py`, is expected to fail.
 
 **Given up.** Two owners have one object, and its `drop` can't tell which is calling. To obey it would free a value under the other. The value goes when neither refers to the handle.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_published_dataset_holds_its_handles_for_every_reader` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_published_dataset_holds_its_handles_for_every_reader` in `tests/with_dask/test_datasets_and_answers.py`.
 
 **Attacked.** A second reader read the fix, and ran its test and the script that first showed it.

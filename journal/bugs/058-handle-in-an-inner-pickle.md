@@ -18,7 +18,7 @@ The same goes for a pickling that fails or is thrown away, as the first is if th
 **Cost.** Each such handle takes two tickets, and each load of it sends a cancel that nobody waits for. One is an open ticket, so it needs a backup, even for an addressed `dumps`. A value that has such a handle is searched, and its compressed parts unpacked, until all are found.
 An inner pickle that is loaded after the outer one works any number of times, but only while the value is held, as it is by the container. Its form has changed.
 
-**Test.** `test_a_handle_in_an_inner_pickle_is_held_for_every_load` and `test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket` in `tests/api/test_nests.py`.
+**Test.** `test_a_handle_in_an_inner_pickle_is_held_for_every_load` and `test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket` in `tests/handoffs/test_nests.py`.
 
 `test_an_inner_pickle_that_is_kept_aside_holds_its_value_though_the_put` has a put that fails, and one that pickles twice.
 
@@ -104,7 +104,7 @@ The one value must now be freed, and the other must stay for a second put, which
 
 A narrower contract did not end this, so it is in the known issues again. Moorings no longer looks inside bytes, so a cached pickle is an ordinary open ticket. The first fetch of its container spends it, and the value is freed while the container lives. A passing test still records today's behaviour, and must go with a fix.
 
-`test_an_object_that_has_cached_its_pickle_can_be_fetched_twice`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
+`test_an_object_that_has_cached_its_pickle_can_be_fetched_twice`, in `tests/tickets/test_unfinished_tickets.py`, is expected to fail.
 
 **Given up.** The search through bytes was the attempt, and [it failed](../decisions/never-inside-bytes.md). Without it, such a put shows Moorings only bytes, so it can neither hold the handle nor refuse it.
 

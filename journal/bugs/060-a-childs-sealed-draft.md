@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_child_sees_what_was_written_to_a_draft_after_its_seal` and `test_a_childs_copy_of_an_unsealed_draft_is_its_own` in `tests/api/test_inherited_arrays.py`.
+**Test.** `test_a_child_sees_what_was_written_to_a_draft_after_its_seal` and `test_a_childs_copy_of_an_unsealed_draft_is_its_own` in `tests/processes/test_inherited_arrays.py`.
 
 **Attacked.** [Bug 94's attack](094-a-killed-nodes-memory.md) forked while another thread sealed and dropped drafts, and every child's view was right.

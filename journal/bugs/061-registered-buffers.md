@@ -13,7 +13,7 @@ after a draft was dropped, into the next value that got its room.
 **Cost.** `seal` passes over the bytes once, as `put` does, and an event loop waits for that. But the host never has a second copy, and no more room is needed, which is what is left of "no copy".
 A write by another thread *during* the call can be lost from the draft as well as from the value. An open draft counts as its process's private memory, and `create` no longer brings in its pages.
 
-**Test.** In `tests/faults/test_unusual_workers.py`: `test_a_registered_buffer_cannot_write_to_a_sealed_draft`, the two after it, and `test_beside_io_uring_a_seal_needs_no_room_or_memory_for_a_second_copy`.
+**Test.** In `tests/handoffs/test_memory_after_faults.py`: `test_a_registered_buffer_cannot_write_to_a_sealed_draft`, the two after it, and `test_beside_io_uring_a_seal_needs_no_room_or_memory_for_a_second_copy`.
 RDMA and GPUs were not tried.
 
 **Attacked.** The first fix copied to new room only if the process seemed to have the means of registering pages. A second reader changed a sealed value through root's io_uring, whose descriptor only

@@ -10,7 +10,7 @@
 
 **Cost.** After `pip install .`, the two tools must be installed too. The error says how.
 
-**Test.** `test_the_checker_is_not_taken_from_a_place_that_may_be_another_users` in `tests/operations/test_commands.py`.
+**Test.** `test_the_checker_is_not_taken_from_a_place_that_may_be_another_users` in `tests/watching/test_commands.py`.
 
 **Checks replaced.** That test replaces `test_the_checker_is_found_in_the_checkout_that_pip_installed_from`, which demanded the hole.
 

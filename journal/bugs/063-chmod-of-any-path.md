@@ -10,6 +10,6 @@
 
 **Cost.** A `--socket` directly in another user's directory is refused. In a user namespace that does not map root, that includes `/tmp` itself, but not a directory of one's own in it.
 
-**Test.** `test_a_node_refuses_to_listen_in_another_users_directory` in `tests/operations/test_security.py`, and `a_socket_is_made_private` in `crates/shm/tests/fork.rs`.
+**Test.** `test_a_node_refuses_to_listen_in_another_users_directory` in `tests/networks/test_security.py`, and `a_socket_is_made_private` in `crates/shm/tests/fork.rs`.
 
 **Attacked.** A second reader saw the old node start in another user's directory, which the test forbids. The list of members that is now kept beside the socket was read too: it follows no link when it is written.

@@ -13,7 +13,7 @@ A single step is never cut short, so each must be cheap: see bugs 65 to 71. A re
 
 **Cost.** On a node with very many open calls, their deadlines and retries can come up to 0.5 s late.
 
-**Test.** `test_those_who_ask_for_stats_together_share_one_look`, in `tests/operations/test_busy_nodes.py`, compares the loop's processor time for 64 askers with that for one, and fails on the old code. `pacing.rs` and `questions.rs` have unit tests.
+**Test.** `test_those_who_ask_for_stats_together_share_one_look`, in `tests/keeping/test_scale.py`, compares the loop's processor time for 64 askers with that for one, and fails on the old code. `pacing.rs` and `questions.rs` have unit tests.
 
 **Attacked.** A second reader reran the script that first showed it, and ran the test 8 times on two crowded cores. The time taken was at most 5.3 looks, of the 30 allowed. Reading showed no order that the bounded turn breaks.
 Another set 24 pollers beside a message of 70,000 carried handles, a ticket of 20,000, a paused host and 150 workers that left together, with an `expel_after` of 6 s. Nobody was expelled, and all was freed.

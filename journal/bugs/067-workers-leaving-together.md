@@ -10,6 +10,6 @@
 
 **Cost.** A worker's handles can be released up to 0.5 s after it has gone, on a node where a pass is slow. An operator's question never sees that.
 
-**Test.** `test_workers_that_leave_together_share_one_pass_over_the_holds`, in `tests/operations/test_busy_nodes.py`, compares the loop's processor time for 200 departures with that for one look, and fails on the old code.
+**Test.** `test_workers_that_leave_together_share_one_pass_over_the_holds`, in `tests/keeping/test_scale.py`, compares the loop's processor time for 200 departures with that for one look, and fails on the old code.
 
 **Attacked.** A second reader reran the script that first showed it, and ran the test 8 times on two crowded cores. The time taken was at most 2.6 passes, of the 15 allowed. Reading showed no harm in the later release, since a worker's index is never used again.

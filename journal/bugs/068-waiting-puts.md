@@ -10,6 +10,6 @@
 
 **Cost.** Behind 32 puts that don't fit, a new small put can take room a moment before an older small one.
 
-**Test.** `test_puts_that_wait_on_a_full_host_cost_no_more_than_others`, in `tests/operations/test_busy_nodes.py`, compares the loop's processor time with that for filling the host, and fails on the old code.
+**Test.** `test_puts_that_wait_on_a_full_host_cost_no_more_than_others`, in `tests/keeping/test_scale.py`, compares the loop's processor time with that for filling the host, and fails on the old code.
 
 **Attacked.** A second reader reran the script that first showed it, and ran the test 8 times on two crowded cores. The time taken was at most 0.75 fillings, of the 2 allowed.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `it_keeps_up_with_one_workers_many_puts`, in `daemon/calls.rs`, takes under a second and gives up after 20, as it does without the total. `test_carried_values_are_saved_again_a_thousand_at_a_time`, in `tests/operations/test_busy_nodes.py`, counts those under way while the backup is paused, and fails on the old code.
+**Test.** `it_keeps_up_with_one_workers_many_puts`, in `daemon/calls.rs`, takes under a second and gives up after 20, as it does without the total. `test_carried_values_are_saved_again_a_thousand_at_a_time`, in `tests/keeping/test_scale.py`, counts those under way while the backup is paused, and fails on the old code.
 
 **Attacked.** A second reader reran the script that first showed it, and added the test of the limit.

@@ -10,6 +10,6 @@
 
 **Cost.** Two more threads. Lines beyond the queue are left out, and the log says how many. An ending node gives its log one second.
 
-**Test.** `tests/operations/test_unread_log.py`, and `lines_that_nobody_reads_are_bounded_and_counted`.
+**Test.** `tests/launching/test_surroundings.py`, and `lines_that_nobody_reads_are_bounded_and_counted`.
 
 **Attacked.** A second reader only read the fix, and reran its script and its tests, the tests under load.

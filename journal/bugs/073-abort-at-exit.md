@@ -10,6 +10,6 @@
 
 **Cost.** It uses `_pthread_cleanup_push`, which glibc exports but does not document.
 
-**Test.** `test_a_program_ends_well_while_a_call_runs_python_on_another_thread` in `tests/api/test_futures.py`.
+**Test.** `test_a_program_ends_well_while_a_call_runs_python_on_another_thread` in `tests/processes/test_forks_and_exits.py`.
 
 **Attacked.** A second reader linked a library that calls both functions with the wheel's zig against glibc 2.28, allowing no undefined symbols. They resolve in `libpthread.so.0`, at `GLIBC_2.2.5` on x86-64 and `GLIBC_2.17` on AArch64. The wheel itself was not built for this.

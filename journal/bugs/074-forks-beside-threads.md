@@ -14,7 +14,7 @@ A fork beside threads first imports all that a call might, NumPy included, and s
 **Cost.** A C call takes one more lock. No future completes during a fork, so a hook that runs before one must not wait for a future.
 The first fork beside threads imports NumPy, and `import moorings` imports `logging`. Other modules are the program's own affair, as with plain pickle: those of the classes that it fetches too.
 
-**Test.** `tests/api/test_forks_beside_threads.py`. The first two force their moments. The C one forks 100 times beside two busy threads.
+**Test.** `tests/processes/test_forks_and_exits.py`. The first two force their moments. The C one forks 100 times beside two busy threads.
 
 **Attacked.** A second reader forked while another thread's first fetch was importing NumPy, and the child hung: `test_a_fork_while_another_threads_first_fetch_imports_numpy`.
 The random forks of [bug 94's attack](094-a-killed-nodes-memory.md), beside a thread that awaited futures, never hung.

@@ -10,6 +10,6 @@
 
 **Cost.** It may join the wrong cluster for a moment, to find that out.
 
-**Test.** `test_a_pickle_is_loaded_in_its_own_cluster_whatever_the_environment_names` in `tests/api/test_tickets.py`.
+**Test.** `test_a_pickle_is_loaded_in_its_own_cluster_whatever_the_environment_names` in `tests/tickets/test_tickets.py`.
 
 **Attacked.** A second reader read the fix and reran its test, and found nothing.

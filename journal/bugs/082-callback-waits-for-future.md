@@ -10,6 +10,6 @@
 
 **Cost.** One more thread for a worker that uses futures, and one for each callback that is stuck. Slow callbacks may now overlap.
 
-**Test.** `test_a_callback_may_wait_for_another_future` in `tests/api/test_futures.py`.
+**Test.** `test_a_callback_may_wait_for_another_future` in `tests/processes/test_forks_and_exits.py`.
 
 **Attacked.** A second reader read the fix and reran its test, and found nothing.

@@ -12,6 +12,6 @@ and NaN, are 0. Fortran passes its timeouts on as they are.
 **Cost.** A program that passed another negative number to mean for ever now gets `MOORINGS_TIMEOUT`. A
 difference of whole seconds can still be exactly -1, and the guide says so.
 
-**Test.** `test_a_deadline_that_has_passed_is_no_wait_for_ever` in `tests/integrations/test_c.py`.
+**Test.** `test_a_deadline_that_has_passed_is_no_wait_for_ever` in `tests/languages/test_c.py`.
 
 **Attacked.** A second reader ran its test and the script that first showed it. Exactly -1 has to mean for ever, as compiled programs have that number from the header.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_job_ends_though_its_starter_ignores_the_ends_of_children` in `tests/operations/test_run.py`.
+**Test.** `test_a_job_ends_though_its_starter_ignores_the_ends_of_children` in `tests/launching/test_run.py`.
 
 **Attacked.** A second reader read it, and ran its test on overloaded cores. Nothing was found.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_launcher_answers_again_after_a_moment_without_threads` in `tests/operations/test_run.py`.
+**Test.** `test_a_launcher_answers_again_after_a_moment_without_threads` in `tests/launching/test_run.py`.
 
 **Attacked.** A second reader read it, and ran its test on overloaded cores. Nothing was found.

@@ -10,7 +10,7 @@
 
 **Cost.** A long list is no longer of one moment, and takes one look for each page. There are two new operations between the command and its node, and `Operation::List` gives at most one page.
 
-**Test.** In `tests/operations/test_busy_nodes.py`, `test_a_list_can_be_longer_than_a_frame` fails on the old code, and `test_a_long_list_comes_in_pages_and_misses_nothing` checks the joins between pages.
+**Test.** In `tests/keeping/test_scale.py`, `test_a_list_can_be_longer_than_a_frame` fails on the old code, and `test_a_long_list_comes_in_pages_and_misses_nothing` checks the joins between pages.
 
 **Attacked.** A second reader made 2,000 tickets for 550 workers each. A page was 2,000 tickets with a row for each addressee, so `ls --limit 3000` failed as before. A page now ends with the ticket that fills its 2,000 rows.
 That list then took about 80 s on a crowded machine, since each page is a look through all 1.1 million rows. `a_page_of_tickets_is_short_however_many_workers_each_is_for`, in `crates/cli/tests/client/tickets.rs`, counts the rows.

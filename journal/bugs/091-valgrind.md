@@ -11,7 +11,7 @@
 **Cost.** The tests need valgrind. It refuses very large mappings, so with a store of about 20 GB
 `moorings_connect` gives an error there: check a program against a small node.
 
-**Test.** `test_a_program_can_be_checked_with_valgrind` in `tests/integrations/test_c.py`. The bug needs Linux 6.4 or later
+**Test.** `test_a_program_can_be_checked_with_valgrind` in `tests/languages/test_c.py`. The bug needs Linux 6.4 or later
 to show.
 
 **Attacked.** A second reader only ran its test and the script that first showed it.

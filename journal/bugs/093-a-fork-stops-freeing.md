@@ -12,6 +12,6 @@ and tries again at each heartbeat. Until then only what was inherited is held ba
 
 **Cost.** None. As before, a child that is forked with no descriptor to spare shares its parent's lock on the whole store, so only [the janitor](094-a-killed-nodes-memory.md) can free a dead node's memory beside it.
 
-**Test.** `test_a_fork_with_no_descriptor_to_spare_keeps_only_what_is_inherited` and `test_a_fork_that_a_paused_node_cannot_be_told_of` in `tests/api/test_inherited_arrays.py`.
+**Test.** `test_a_fork_with_no_descriptor_to_spare_keeps_only_what_is_inherited` and `test_a_fork_that_a_paused_node_cannot_be_told_of` in `tests/processes/test_inherited_arrays.py`.
 
 **Attacked.** A second reader went through the orders of `Fork`, `NextMark` and `Unpin`, and found no gap. [Bug 94's attack](094-a-killed-nodes-memory.md) forked beside paused and dead nodes, and the fix held.

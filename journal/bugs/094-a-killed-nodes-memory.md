@@ -16,7 +16,7 @@ It clears none that a child could be using: one with an earlier mark, or with it
 **Cost.** One more process for each node, called `janitor`, which outlives it for as long as any process has its arrays. It ignores the signals that stop a node. Each pin takes
 a row of 32 bytes, in a sparse file of 1 GiB.
 
-**Test.** `test_a_killed_nodes_memory_comes_back_with_no_worker_running` in `tests/api/test_inherited_arrays.py`, for a paused worker and for an orphaned child. It looks during the pause,
+**Test.** `test_a_killed_nodes_memory_comes_back_with_no_worker_running` in `tests/processes/test_inherited_arrays.py`, for a paused worker and for an orphaned child. It looks during the pause,
 and checks their arrays afterwards. `test_freeing_a_dead_nodes_memory_spares_everyones_arrays` now meets the janitor too.
 `test_all_but_arrays_comes_back_from_a_killed_node_beside_a_paused_worker` and the two after it cover the workers' part. Without the rule about children, two of their cases fail.
 

@@ -13,7 +13,7 @@ addressed tickets too, and a node that dies just after `dumps` has raised. A loa
 
 **Cost.** Each load of an open ticket sends one more cancel, which nobody waits for. The process keeps such a ticket in memory until it has a worker again.
 
-**Test.** `an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone` in the protocol's traps, and `test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got` and `test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so` in `tests/api/test_unfinished_tickets.py`.
+**Test.** `an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone` in the protocol's traps, and `test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got` and `test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so` in `tests/tickets/test_unfinished_tickets.py`.
 No test forces a node to die between failing a `dumps` itself and withdrawing the ticket.
 
 **Given up.** What is left are two pairs of histories. In each, every survivor has seen the same, and they need opposite answers.
@@ -44,6 +44,6 @@ A process that has no worker by then, and never again, counts as one that died w
 
 A narrower contract did not end this, so it is in the known issues again. `--ticket-ttl` bounds it, but there is none by default.
 
-`test_a_ticket_is_ended_if_its_makers_host_dies_in_dumps`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
+`test_a_ticket_is_ended_if_its_makers_host_dies_in_dumps`, in `tests/tickets/test_unfinished_tickets.py`, is expected to fail.
 
 **Given up,** by the two pairs of histories above. A default deadline would free the values of tickets that are only late, which is worse. The same goes for a pool that is terminated with pickles in its pipe, and a Dask client that is killed just after a submit.

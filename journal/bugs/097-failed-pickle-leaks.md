@@ -11,7 +11,7 @@ the same from inside, and may have written the ticket before it fails. [The othe
 
 **Cost.** None.
 
-**Test.** `test_a_plain_pickle_that_fails_keeps_nothing` in `tests/api/test_unfinished_tickets.py` is expected to fail.
+**Test.** `test_a_plain_pickle_that_fails_keeps_nothing` in `tests/tickets/test_unfinished_tickets.py` is expected to fail.
 
 **Given up.** Any plain pickling that fails after it has reached a handle.
 
@@ -22,6 +22,6 @@ it leaves no frame by which a handle could know it.
 
 A narrower contract did not end this, so it is in the known issues again. `--ticket-ttl` bounds it, but there is none by default.
 
-`test_a_plain_pickle_that_fails_keeps_nothing`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
+`test_a_plain_pickle_that_fails_keeps_nothing`, in `tests/tickets/test_unfinished_tickets.py`, is expected to fail.
 
 **Given up,** for the reason above. A default deadline would turn this leak into an early free of pickles that are only late.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_nothing` in `tests/api/test_interruptions.py`.
+**Test.** `test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_nothing` in `tests/processes/test_interruptions.py`.
 
 **Attacked.** A second reader read the fix and reran its test, and found nothing.

@@ -11,6 +11,6 @@ is abandoned like any other.
 
 **Cost.** Each fetch takes one more uncontended lock.
 
-**Test.** `test_a_child_keeps_nothing_of_a_call_that_was_under_way` and `test_a_closed_worker_keeps_nothing_of_its_unanswered_fetches` in `tests/api/test_inherited_arrays.py`.
+**Test.** `test_a_child_keeps_nothing_of_a_call_that_was_under_way` and `test_a_closed_worker_keeps_nothing_of_its_unanswered_fetches` in `tests/processes/test_inherited_arrays.py`.
 
 **Attacked.** [Bug 94's attack](094-a-killed-nodes-memory.md) forked and closed beside `put_async` and `fetch_async`. No child lost an array through the shorter list of pins.

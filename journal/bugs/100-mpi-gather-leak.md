@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_python_ranks[one_bad_part]` in `tests/integrations/test_mpi.py`.
+**Test.** `test_python_ranks[one_bad_part]` in `tests/languages/test_mpi.py`.
 
 **Attacked.** A second reader read the fix, and ran its test and the script that first showed it.

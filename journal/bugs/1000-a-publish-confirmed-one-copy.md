@@ -14,7 +14,7 @@ The ticket is stored meanwhile, and is withdrawn if its call gives up. Loads, lo
 **Given up.** An open ticket is still confirmed with the keepers that are left, once every other host has been found too full for the repair. We made it wait there too, and the simulator failed 4 of 400 seeds with `--aimed --tight`, such as 100026: the call never ended.
 The documents promise that ticket calls in a full cluster go on once the keeper is known to be dead, and handing values on may be the only way to make room. Unlike a publish, the ticket ends nothing, and it is lost only together with its value.
 
-**Test.** `test_a_field_with_one_copy_left_does_not_replace_a_checkpoint` in `tests/api/test_published.py` fails without the fix. So do `a_name_or_an_open_ticket_waits_for_the_repair_after_a_death` and the five after it, in `crates/protocol/tests/unreadable.rs`.
+**Test.** `test_a_field_with_one_copy_left_does_not_replace_a_checkpoint` in `tests/names/test_published.py` fails without the fix. So do `a_name_or_an_open_ticket_waits_for_the_repair_after_a_death` and the five after it, in `crates/protocol/tests/unreadable.rs`.
 `an_open_ticket_has_a_backup_though_every_other_host_is_full` is expected to fail.
 The script that first showed it passes, but for its case with no room. There `publish` now times out, yet the old checkpoint's body is on the very two hosts that die. With that body on the third, the old checkpoint is read.
 

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_host_that_needs_detours_to_most_others_is_not_shut_off` in `tests/faults/test_shut_off_hosts.py` fails without the fix.
+**Test.** `test_a_host_that_needs_detours_to_most_others_is_not_shut_off` in `tests/networks/test_shut_off_hosts.py` fails without the fix.
 
 **Attacked.** A tester reran the find's script once, after the search for walls was undone: all 475 puts returned, the longest in 0.6 s. `test_a_cut_with_a_way_round_shuts_nobody_off` passed 9 runs of 9. That this bug's test fails without the fix was not checked.

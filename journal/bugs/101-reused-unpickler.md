@@ -11,7 +11,7 @@ An earlier fix waited until the calling line was seen not to be running, and so 
 
 **Cost.** That of bug 34. Drops and waiting calls no longer look at any stack.
 
-**Test.** `test_an_unpickler_that_is_used_again_takes_back_only_the_load_that_failed` and `test_an_unpickler_in_a_loop_takes_back_only_the_load_that_failed` in `tests/api/test_interruptions.py`.
+**Test.** `test_an_unpickler_that_is_used_again_takes_back_only_the_load_that_failed` and `test_an_unpickler_in_a_loop_takes_back_only_the_load_that_failed` in `tests/processes/test_interruptions.py`.
 
 **Attacked.** A second reader found that calls of `moorings.aio` did not make such loads final under the earlier fix. So closing the worker that way reopened tickets whose loads had returned, and their values stayed for good. They now do.
 `test_closing_with_asyncio_does_not_take_back_what_a_kept_unpickler_gave` failed before.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_late_answer_is_let_go_of_in_time_however_long_expulsion_takes` in `tests/faults/test_unusual_workers.py`.
+**Test.** `test_a_late_answer_is_let_go_of_in_time_however_long_expulsion_takes` in `tests/handoffs/test_memory_after_faults.py`.
 
 **Attacked.** A second reader only ran its test, on busy cores.

@@ -10,6 +10,6 @@
 
 **Cost.** The name `pickle` in `dask.tokenize` is replaced, once a handle has been hashed. Tokens are as they were.
 
-**Test.** `test_a_token_leaves_the_handles_of_a_scripts_class_as_they_were` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_token_leaves_the_handles_of_a_scripts_class_as_they_were` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester reran the find's script, which passed, and saw both cases of the token's test fail on the old code and pass on the new. The change itself was not read, and no relative was tried.

@@ -10,6 +10,6 @@
 
 **Cost.** An operand that is equal to a known one, and not the same object, is searched for handles. The value of such a class's handle is freed late, which is [bug 1120](1120-a-scripts-class-keeps-its-handles.md). The tests need `pyarrow`.
 
-**Test.** `test_a_dataframes_arguments_may_be_dropped_with_the_scheduler_in_this_process`, `test_a_dataframe_does_not_get_the_handles_of_an_equal_one` and `test_dropping_the_handle_of_a_scripts_class_leaves_it_to_a_task` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_dataframes_arguments_may_be_dropped_with_the_scheduler_in_this_process`, `test_a_dataframe_does_not_get_the_handles_of_an_equal_one` and `test_dropping_the_handle_of_a_scripts_class_leaves_it_to_a_task` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester reran the find's script, which passed, and saw the four cases of its tests that were tried fail on the old code. Seven more kinds of DataFrame whose handle is dropped after the submit (a keyword, from_map, from_delayed, a closure, a column, a groupby, set_index) were right and left nothing, with processes and with threads; six of them fail on the old code. Plain DataFrames, a chain of 25 assignments and a frame of 300,000 objects were right and about as fast as before. No node was killed.

@@ -10,6 +10,6 @@
 
 **Cost.** One reference for each handle in a spilled result. If the search missed it, the first spill also takes hold of it.
 
-**Test.** `test_a_spill_holds_a_handle_that_the_search_of_its_result_missed` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_spill_holds_a_handle_that_the_search_of_its_result_missed` in `tests/with_dask/test_results.py`.
 
 **Attacked.** A tester reran the find's script with netCDF4, and the mean was right. The test's two cases with listed handles fail on the old code, and all four pass on the new. The spill's hooks were read, and no new fault was aimed at them.

@@ -20,7 +20,7 @@ The first two deny the third. Each attempt gave up one of those two, which fail 
 So it does if a member of an enumeration has a list or the like that a method also uses as a global, once cloudpickle has filled that class in twice. Cloudpickle keeps the old members, so in its copy the two are no longer one object.
 That now holds for a function's enumeration too, which used to be trusted.
 
-**Test.** `test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought` and `test_nor_one_that_cloudpickle_has_written_over_its_own` in `tests/integrations/test_notebooks.py`.
+**Test.** `test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought` and `test_nor_one_that_cloudpickle_has_written_over_its_own` in `tests/notebooks/test_cells.py`.
 `test_cloudpickle_does_not_change_an_object_that_was_fetched_before` is expected to fail.
 `test_a_functions_enumeration_keeps_its_edition_beside_cloudpickles` in `tests/test_editions.py`, and the two after it, show the enumeration.
 
@@ -34,7 +34,7 @@ That now holds for a function's enumeration too, which used to be trusted.
 
 A narrower contract did not end this, so it is in the known issues again. There is one copy of a class, which each load fills in. So an object that was fetched changes when another version of its class is. Plain cloudpickle does the same. A passing test still records today's behaviour, and must go with a fix.
 
-`test_a_fetched_object_keeps_its_class_when_a_later_version_is_fetched`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
+`test_a_fetched_object_keeps_its_class_when_a_later_version_is_fetched`, in `tests/values/test_values.py`, is expected to fail.
 
 **Given up.** The two attempts and the argument above still hold, and no third was made. Telling editions apart needs a digest of the class, which made equal classes unequal in six bugs. `test_an_older_instance_follows_the_latest_load_as_with_plain_cloudpickle` shows the same with no Moorings.
 

@@ -10,6 +10,6 @@
 
 **Cost.** The C library has two more functions for that, `moorings_worker_id_length` and `moorings_value_id_length`. Compile the module again.
 
-**Test.** `test_threads_do_not_share_the_length_of_an_id_or_an_error` in `tests/integrations/test_fortran.py`. The race is rare, so it looks for the static variable in what the compiler makes.
+**Test.** `test_threads_do_not_share_the_length_of_an_id_or_an_error` in `tests/languages/test_fortran.py`. The race is rare, so it looks for the static variable in what the compiler makes.
 
 **Attacked.** A tester reran the find: none of 6,000,000 ids was wrong. The new test passes, but was not run without the fix, and the rest of the change was only read.

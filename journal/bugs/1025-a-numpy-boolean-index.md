@@ -10,6 +10,6 @@
 
 **Cost.** That lower bound.
 
-**Test.** `test_numpys_truth_value_is_no_position` in `tests/integrations/test_numpy.py`. It has a Boolean with an `__index__`, so that it shows the bug with any NumPy.
+**Test.** `test_numpys_truth_value_is_no_position` in `tests/values/test_numpy.py`. It has a Boolean with an `__index__`, so that it shows the bug with any NumPy.
 
 **Attacked.** A tester reran the find, with NumPy 2.2.6, and it passes. The new test fails without the fix. With NumPy 2.4, NumPy's integers still index a handle, and its truth values and handles are refused (six cases).

@@ -12,7 +12,7 @@ That left sets whose `repr`s show addresses. Since [1370](1370-members-that-diff
 
 **Cost.** What two classes both use is hashed twice. A set in a class costs a `repr` of each element.
 
-**Test.** `test_nor_does_it_matter_what_a_copy_shares_or_how_its_sets_lie` in `tests/integrations/test_notebooks.py`. `test_a_relayed_class_is_the_same_though_its_set_shows_addresses` in `tests/test_editions.py`.
+**Test.** `test_nor_does_it_matter_what_a_copy_shares_or_how_its_sets_lie` in `tests/notebooks/test_cells.py`. `test_a_relayed_class_is_the_same_though_its_set_shows_addresses` in `tests/test_editions.py`.
 
 **Given up.** A copy that plain cloudpickle made, as Dask does, is told no order. If the members' `repr`s, or their own attributes where they have no `repr`, give none either, a fetch beside that copy may make a second class.
 We tried sorting by a digest of all that each member refers to (`outline`). That mended members which differ deep inside. It failed for lambdas, for classes of one name and for a ring of like members, and it brought back

@@ -10,6 +10,6 @@
 
 **Cost.** It goes by the name of a private method of NumPy's. A list of handles to arrays now stands for their data there, as in NumPy's other functions: to map over the handles, make an array of them.
 
-**Test.** `test_vectorize_maps_over_the_elements` and `test_vectorize_leaves_other_handles_as_they_are` in `tests/integrations/test_numpy.py`.
+**Test.** `test_vectorize_maps_over_the_elements` and `test_vectorize_leaves_other_handles_as_they_are` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the find, which passes, and the test of the elements fails without the fix. Keyword arguments, `excluded`, `cache`, an array of no dimensions and `frompyfunc` gave the right answers. The recorded cost is silent: `np.vectorize(np.mean, [float])` of a list of handles gave a mean for each, and now gives the elements, as it does for a list of arrays. Only NumPy 2.4 was run.

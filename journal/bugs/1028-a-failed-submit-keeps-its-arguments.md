@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_submit_on_a_closed_client_leaves_nothing` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_submit_on_a_closed_client_leaves_nothing` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester reran the find's script, which passed. On the old code the test's body passes, and it errs only in its teardown. The fix covers only a closed client: a submit that raises Dask's warning of a large graph as an error still leaves its ticket, in 2 of 2 runs (bug 1200, which the old code has too).

@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that bug's.
 
-**Test.** `test_a_spill_holds_a_handle_that_the_search_of_its_result_missed` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_spill_holds_a_handle_that_the_search_of_its_result_missed` in `tests/with_dask/test_results.py`.
 
 **Attacked.** A tester reran the find's script, which passed, and saw the test's case with listed handles fail on the old code and pass on the new. The change was read, and no relative was tried.

@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that bug's.
 
-**Test.** `test_a_spill_holds_a_result_from_before_attach` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_spill_holds_a_result_from_before_attach` in `tests/with_dask/test_results.py`.
 
 **Attacked.** A tester reran the find's script, which passed, and saw both cases of the test fail on the old code and pass on the new. The change was read, and no relative was tried.

@@ -10,6 +10,6 @@
 
 **Cost.** If such a dtype can't be pickled, `put` and `create` raise pickle's error.
 
-**Test.** `test_a_dtype_that_has_no_code_is_kept_or_refused` in `tests/api/test_values.py`. It uses NumPy's own example of such a dtype.
+**Test.** `test_a_dtype_that_has_no_code_is_kept_or_refused` in `tests/values/test_values.py`. It uses NumPy's own example of such a dtype.
 
 **Attacked.** A tester reran the find with `numpy-quaddtype`, which now passes, and the new test fails without the fix. Arrays of 15 other dtypes, among them dates with units, records and `StringDType`, came back equal on another host. Reading such an array from C or Fortran was not tried.

@@ -11,6 +11,6 @@ The second try has handles of its own, since the first may have dropped its.
 
 **Cost.** Such a fetch copies all the value's arrays, and runs `__setstate__` twice. So does one that fails for another reason with such an error. Each fetch of an object with arrays duplicates its handles for a moment.
 
-**Test.** `test_an_object_that_writes_as_it_is_unpickled_gets_copies` in `tests/api/test_values.py`.
+**Test.** `test_an_object_that_writes_as_it_is_unpickled_gets_copies` in `tests/values/test_values.py`.
 
 **Attacked.** A tester reran the find, and the new tests fail without the fix. A second try also worked with an inner pickle of a handle and with `fetch_async`. In 6,000 fetches of a value with 20 handles, under an alarm that raises `ValueError`, no signal was swallowed, no fetch returned a dropped handle, and the store was empty at the end. But an object that interns itself as it is unpickled keeps the first try's dropped handle (bug 1242); timeouts and node faults were not tried.

@@ -23,7 +23,7 @@ These are medians of 11 looks, on two cores of a busy machine, with values of 20
 | 100,000, spill disk | 14, 7, 7 | 45, 39, 69 | from 19 to 94 |
 | 400,000, spill disk | 62, 35, 33 | 221, 202, 312 | from 87 to 438 |
 
-**Test.** `test_status_counts_no_room_that_fetched_arrays_take` and `test_status_counts_whole_pages_and_no_disk_for_small_values`, in `tests/faults/test_repairs.py`, fail without the fix.
+**Test.** `test_status_counts_no_room_that_fetched_arrays_take` and `test_status_counts_whole_pages_and_no_disk_for_small_values`, in `tests/keeping/test_repairs.py`, fail without the fix.
 `test_status_needs_no_second_room_for_what_a_host_has_fetched` guards against a false warning. Wherever they see no warning, they kill a keeper and wait for the repair.
 
 **Attacked.** A tester reran the three cases, which now warn, and compared the warning with a real repair on 61 clusters, with values of 1 KB to 3 MB, disks, and fetched arrays of the same and other values. No warning was missed and no node panicked, but two were false: carried copies of the group's own values are counted twice (bug 1300). A look now takes a node with a spill disk 39 to 69 ms for 100,000 copies, where it took 7 to 14, and up to 312 ms for 400,000, where it took 62 at most. The four cases of the new tests that demand a warning fail without the fix, and overflow was checked only by reading.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_ls_counts_each_value_of_a_ticket_once`, in `tests/operations/test_watching.py`, fails without the fix for both kinds.
+**Test.** `test_ls_counts_each_value_of_a_ticket_once`, in `tests/watching/test_page_and_metrics.py`, fails without the fix for both kinds.
 
 **Attacked.** A tester reran the case, and made 90 open, addressed and reusable tickets of random nests with shared values. `ls` on another host gave each the exact size of its distinct values. The new test fails without the fix for both kinds.

@@ -11,7 +11,7 @@ no longer runs until the worker has written its last byte.
 
 **Cost.** Ctrl-C during a put's copy is answered when the copy has ended. A put that can't be saved raises `NotSaved` later, by the time that its copy took. A worker that is held up keeps its put's room on both hosts meanwhile.
 
-**Test.** `test_a_threads_call_goes_on_while_another_thread_holds_the_gil` and the two after it in `tests/api/test_interruptions.py`.
+**Test.** `test_a_threads_call_goes_on_while_another_thread_holds_the_gil` and the two after it in `tests/processes/test_interruptions.py`.
 
 **The rest.** A backup has 16 turns for long pulls from one host, and 8 for short ones, and took one for each unwritten put in turn. So while a loop was held up with many such puts, another worker's put waited behind them:
 1 s behind 40, and 15 s behind 240. Behind 480, with `expel_after=2`, it raised `NotSaved`.

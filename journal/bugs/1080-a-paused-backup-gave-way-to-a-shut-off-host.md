@@ -12,7 +12,7 @@ One that is shut off is never among those, so it goes when the backup returns.
 
 **Cost.** Where the only other host is shut off, ticket calls wait for a silent or absent keeper, as they do in a cluster of two.
 
-**Test.** `test_a_paused_backup_keeps_its_place_beside_a_host_that_cannot_be_dialled`, in `tests/faults/test_shut_off_hosts.py`, fails without the fix. So do
+**Test.** `test_a_paused_backup_keeps_its_place_beside_a_host_that_cannot_be_dialled`, in `tests/networks/test_shut_off_hosts.py`, fails without the fix. So do
 `a_host_that_is_shut_off_joins_beside_a_silent_backup_and_goes_when_that_answers` and `it_replaces_an_expelled_backup_only_once_it_can_be_dialled`, in `crates/protocol/tests/unreadable.rs`.
 
 **Attacked.** A tester saw the test on real processes pass, and fail on the code before, and found no loss by reading the steps of a takeover and of a surplus keeper. In one run of three hosts, the third shut off and the backup silent until it was expelled, `dumps`, `loads` and the `lookup` of a checkpoint timed out, where they worked before. That is the stated cost: `status` named the remedy, and after the owner's death and `expel --dead` every value was read from the third host.

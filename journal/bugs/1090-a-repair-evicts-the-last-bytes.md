@@ -16,7 +16,7 @@ Its `fetch` and `publish` then raised `ValueLost`. With no drain, they worked.
 
 **Cost.** A host can be beyond `--memory` by one value while that is replaced, as it can for a fetch. It is still a spare, and nobody was told that it was saved. No format changed.
 
-**Test.** `test_its_repair_evicts_no_such_copy_though_it_is_unused`, in `tests/operations/test_spilling.py`, fails without the fix. The two after it pass on the old code: they guard against the hangs that keeping the copy could bring.
+**Test.** `test_its_repair_evicts_no_such_copy_though_it_is_unused`, in `tests/keeping/test_spilling.py`, fails without the fix. The two after it pass on the old code: they guard against the hangs that keeping the copy could bring.
 The simulator's driver makes room in the same way.
 
 **Attacked.** A tester saw both cases of the new test fail without the fix and pass with it. In three runs a full newcomer had spares of five values, and it, the source or the drained host was paused for 1.5 s just as room came. Each drain ended, and every value was right after both old keepers were killed. Kills during a replacement and full disks were not tried.

@@ -10,6 +10,6 @@
 
 **Cost.** None. With no lambda beside it, a private method still raises `BadMessage`, since Python's own pickle can't load one.
 
-**Test.** `test_and_so_does_a_private_method` in `tests/integrations/test_notebooks.py`.
+**Test.** `test_and_so_does_a_private_method` in `tests/notebooks/test_cells.py`.
 
 **Attacked.** A tester saw the test fail on the old code and pass on the new. The change was read, and no relative was tried.

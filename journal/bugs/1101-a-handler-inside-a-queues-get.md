@@ -10,6 +10,6 @@
 
 **Cost.** A pool's load that has Python's frames between it and the pipe reads the process's handlers.
 
-**Test.** `test_a_handler_that_interrupts_a_queues_get_is_no_part_of_it` in `tests/integrations/test_pools.py`.
+**Test.** `test_a_handler_that_interrupts_a_queues_get_is_no_part_of_it` in `tests/pools/test_pools.py`.
 
 **Attacked.** A tester saw both cases of the test fail on the old code and pass on the new. The change was read, and no other handler or finalizer was tried.

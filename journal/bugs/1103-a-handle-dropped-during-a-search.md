@@ -8,6 +8,6 @@
 
 **Why it is no bug.** The handle was dropped before the call that uses it had returned. Nothing promises that a call has taken hold by its first step: a `send` that waits for an earlier one has not even pickled its body. The error is the documented one, and the call has had no effect.
 
-**Test.** `test_a_call_whose_handle_is_dropped_during_its_search_raises_and_does_nothing` in `tests/api/test_nests.py`.
+**Test.** `test_a_call_whose_handle_is_dropped_during_its_search_raises_and_does_nothing` in `tests/handoffs/test_nests.py`.
 
 **Attacked.** A tester ran the four cases of the test, which passed, and agrees from reading that this is no bug: the handle is dropped before its call has returned, the error is the documented one, and the call does nothing. The new line in docs/asyncio.md weakens no promise.

@@ -8,6 +8,6 @@
 
 **Still open.** No fix was tried. To wait for the scheduler's node would stop shuffles that now go on without it, and a ticket that ends with its maker lost data (bug 562). It needs a ticket that can be named before it is made.
 
-**Test.** `test_nor_does_one_that_is_killed_while_the_schedulers_node_is_down` in `tests/integrations/test_dask.py` is expected to fail.
+**Test.** `test_nor_does_one_that_is_killed_while_the_schedulers_node_is_down` in `tests/with_dask/test_tasks.py` is expected to fail.
 
 **Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.

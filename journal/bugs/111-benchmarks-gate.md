@@ -10,7 +10,7 @@
 
 **Cost.** One more byte in each of the load's messages, and more calls of `moorings why` where a value's holders drop at different times.
 
-**Test.** `test_the_gate_times_a_value_from_its_real_last_drop_when_a_worker_is_late` in `tests/operations/test_bench.py`.
+**Test.** `test_the_gate_times_a_value_from_its_real_last_drop_when_a_worker_is_late` in `tests/project/test_bench.py`.
 
 **Checks replaced.** The limit is still 15 s, and a value that can't be followed still fails the gate.
 

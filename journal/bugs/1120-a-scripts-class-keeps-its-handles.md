@@ -8,7 +8,7 @@
 
 **Still open.** This is a late free. Nothing has been tried. The scheduler could load a class of its own, but Dask in threads would then give back instances of that other class.
 
-**Test.** `test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has` in `tests/integrations/test_dask.py` is expected to fail.
+**Test.** `test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has` in `tests/with_dask/test_tasks.py` is expected to fail.
 
 **Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.
 
@@ -16,6 +16,6 @@
 
 A narrower contract did not end this, so it is in the known issues again. Plain cloudpickle also replaces the class's attributes. A passing test still records today's behaviour, and must go with a fix.
 
-`test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+`test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has`, in `tests/with_dask/test_side_paths.py`, is expected to fail.
 
 **Given up.** As in bug 56, the user and the scheduler have one handle between them, so to obey the drop could free a task's argument.

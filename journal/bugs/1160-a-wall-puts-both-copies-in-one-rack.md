@@ -10,6 +10,6 @@
 
 **Cost.** Bug 912 is open again, and can lose data behind a wall that stops full packets both ways.
 
-**Test.** `test_backups_stay_in_a_rack_that_cannot_be_dialled` in `tests/faults/test_shut_off_hosts.py` fails without the fix.
+**Test.** `test_backups_stay_in_a_rack_that_cannot_be_dialled` in `tests/networks/test_shut_off_hosts.py` fails without the fix.
 
 **Attacked.** A tester reran the find's script once: all 30 values outlived the first rack. The scripts of bugs 741, 747, 910, 912, 913 and 914 still passed, once each. With the last keeper behind a closed port, the puller was killed, the puller paused and the source paused in mid-repair, once each, and a checkpoint then outlived that keeper intact. That its test fails without the fix was not checked.

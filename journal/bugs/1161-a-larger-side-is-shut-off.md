@@ -10,6 +10,6 @@
 
 **Cost.** Bug 912 is open again.
 
-**Test.** `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` in `tests/faults/test_shut_off_hosts.py` puts on such a side, at two against two.
+**Test.** `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` in `tests/networks/test_shut_off_hosts.py` puts on such a side, at two against two.
 
 **Attacked.** A tester reran the find's script once: no host was shut off before or after the restart, and all 6 puts were saved. By reading, no rule is left that counts sides. That its test fails without the fix was not checked.

@@ -10,6 +10,6 @@
 
 **Cost.** Bug 912 is open again.
 
-**Test.** `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` in `tests/faults/test_shut_off_hosts.py` fails without the fix.
+**Test.** `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` in `tests/networks/test_shut_off_hosts.py` fails without the fix.
 
 **Attacked.** A tester reran the find's script once: both drains ended, and no host was shut off. No fault was tried during those drains. That its test fails without the fix was not checked.

@@ -10,6 +10,6 @@
 
 **Cost.** Bug 911 is partly open again.
 
-**Test.** `test_no_drain_ends_on_a_host_that_can_send_no_full_packets` in `tests/faults/test_shut_off_hosts.py` fails without the fix.
+**Test.** `test_no_drain_ends_on_a_host_that_can_send_no_full_packets` in `tests/networks/test_shut_off_hosts.py` fails without the fix.
 
 **Attacked.** A tester reran the find's script once: the drain waited, and the value could still be read. The test of what is open again of bug 911 failed as expected in 9 runs of 9. That its test fails without the fix was not checked.

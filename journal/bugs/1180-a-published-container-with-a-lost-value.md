@@ -10,7 +10,7 @@ Nothing wrong is read: that value raises `ValueLost`, and the others are whole. 
 
 A handle that is in the published object itself, at any depth of lists, dicts and attributes, is checked. That is how [the guide](../../docs/guide/checkpoints.md) publishes a checkpoint, and it now says why that matters.
 
-**Test.** `test_a_lost_value_stops_a_publish_unless_it_is_in_a_container`, in `tests/faults/test_lost_values.py`, shows both.
+**Test.** `test_a_lost_value_stops_a_publish_unless_it_is_in_a_container`, in `tests/fetches/test_lost_values.py`, shows both.
 
 **Attacked.** A tester published a lost value in seven forms outside a container, among them an attribute, an object array, an inner pickle and a large object, with and without a copy on the publisher's host. All 14 saved it again, or raised `ValueLost` and left the old object. In a container it was accepted, and was not saved again even though the publisher's host could still read it, as bug 18 had left it. A value with one copy left, two containers deep, held up its `publish` until the repair, and then outlived its owner; by reading, the verdict breaks no listed promise.
 

@@ -10,7 +10,7 @@
 
 **Cost.** One more of Dask's methods is wrapped. The wrapper's module is added to Dask's `ignore-modules`, so that its dashboard still shows the user's code.
 
-**Test.** In `tests/integrations/test_dask.py`, `test_a_submit_that_raises_a_warning_leaves_nothing` and `test_a_submit_that_is_interrupted_before_it_sends_leaves_nothing` fail without the fix.
+**Test.** In `tests/with_dask/test_tasks.py`, `test_a_submit_that_raises_a_warning_leaves_nothing` and `test_a_submit_that_is_interrupted_before_it_sends_leaves_nothing` fail without the fix.
 `test_a_submit_that_is_interrupted_once_it_has_sent_keeps_its_arguments` guards against an early free.
 
 **Attacked.** A tester saw the two tests fail without the fix, and pass in three runs with it. Six threads made 1,200 calls of `submit`, `map` and `compute` on one client, of which half raised the warning, each with a handle that other graphs shared. Every graph that was sent gave the right answer, and no value was left. An asynchronous client and real signals were not tried.

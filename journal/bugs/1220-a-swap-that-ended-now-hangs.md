@@ -11,4 +11,4 @@
 **Test.** `test_two_full_hosts_swap_values_that_the_other_partly_has` in `tests/test_set_aside.py` is expected to fail.
 A second reader found that it shows a hang: nothing came in 40 s, and with 700 MiB both messages came in 3 s.
 
-**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.
+**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/puts/test_waiting_for_room.py`.

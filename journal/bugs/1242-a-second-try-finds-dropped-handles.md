@@ -10,6 +10,6 @@
 
 **Cost.** Otherwise they last until nothing refers to them, which may take a garbage collection.
 
-**Test.** `test_a_handle_that_the_first_try_has_interned_holds_its_value` in `tests/api/test_second_tries.py`.
+**Test.** `test_a_handle_that_the_first_try_has_interned_holds_its_value` in `tests/fetches/test_fetches.py`.
 
 **Attacked.** A tester reran the find, which passes, and the new test fails without the fix. After a fetch that was tried twice, dropping the returned handle freed its value within 1.5 s. If the object was in a reference cycle, the value stayed until a garbage collection, as the cost says; before 1032 was fixed, that fetch raised. Signals during the second try were not aimed at.

@@ -20,4 +20,4 @@ It is in the known issues, since the call waits for a host that could not have h
 
 **Given up.** What a silent host last said of its room does not hold now, and acting on it would confirm a ticket with a copy too few. A rule for stores that are smaller than the value would pass the test, and leave the usual case as it is.
 
-`test_a_silent_host_that_is_full_and_keeps_nothing_holds_up_no_ticket`, in `tests/faults/test_endless_waits.py`, is expected to fail.
+`test_a_silent_host_that_is_full_and_keeps_nothing_holds_up_no_ticket`, in `tests/membership/test_waits.py`, is expected to fail.

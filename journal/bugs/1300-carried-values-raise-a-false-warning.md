@@ -15,7 +15,7 @@ Each host gives its room again with its list, so a copy that has just become car
 **Cost.** Each look takes one more pass over a host's copies. One whose warning depends on carried values takes two more rounds, and another for each further 100,000 values. There are two new questions, and a host's status has a new field, in wire version 33.
 If a host does not answer those, the look waits up to 6 s more, and the warning stays. A host names at most two million carried values, and any beyond count twice.
 
-**Test.** In `tests/faults/test_repairs.py`, `test_status_needs_no_second_room_for_what_a_host_carries` fails without the fix for values of 16,000 bytes.
+**Test.** In `tests/keeping/test_repairs.py`, `test_status_needs_no_second_room_for_what_a_host_carries` fails without the fix for values of 16,000 bytes.
 `test_status_counts_the_room_of_carried_values_that_have_left_their_group` has both kinds on one host. Its case that fits fails without the fix, and the other if the keepers' answer is ignored.
 
 **Attacked.** A tester saw two cases of the tests fail without the fix, and all pass in three runs with it. With a third host that had fetched 150 to 130,000 small values, `status` warned in just the one case of five whose repair then found no room. A host that does not answer the new questions was not tried.

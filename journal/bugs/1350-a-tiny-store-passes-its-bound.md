@@ -11,4 +11,4 @@
 **Test.** `test_so_it_is_beside_a_tiny_store` in `tests/test_set_aside.py` is expected to fail.
 A second reader found that it passes the bound at the second batch of 14, and levels off at 3.1 times, so timing can hardly hide that.
 
-**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.
+**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/puts/test_waiting_for_room.py`.

@@ -20,7 +20,7 @@ A call that must have its name confirmed may overrun its `timeout` by a further 
 A named `connect` waits for one more turn of its node's loop.
 A call by name reads the clock once more, which was not measured. The session's shared memory has a new field.
 
-**Test.** In `tests/api/test_restarting.py`, `test_a_sender_whose_node_is_paused_follows_a_take_over` and `test_a_sender_that_is_cut_off_from_all_news_of_a_take_over_waits_for_it`
+**Test.** In `tests/names/test_workers.py`, `test_a_sender_whose_node_is_paused_follows_a_take_over` and `test_a_sender_that_is_cut_off_from_all_news_of_a_take_over_waits_for_it`
 fail without the fix. `test_sends_by_name_go_on_while_only_the_registry_is_out` guards the roll call.
 In 90 s of cuts, a paused node and a lost registry under load, none of 952 messages to a contested name went to a replaced holder.
 

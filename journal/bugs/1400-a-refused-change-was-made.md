@@ -13,7 +13,7 @@ The call could only ignore Ctrl-C until the registry answers, or raise another e
 
 **Cost.** `Unavailable` where there was `Refused`, also if the change had not been made.
 
-**Test.** `test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused` in `tests/faults/test_late_news.py`. `test_a_change_that_is_interrupted_after_its_commit_is_undone` is expected to fail.
+**Test.** `test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused` in `tests/names/test_published_under_faults.py`. `test_a_change_that_is_interrupted_after_its_commit_is_undone` is expected to fail.
 
 **Attacked.** A tester reran the first script and closed an asyncio worker during 100 more changes, and no call that raised `Refused` had changed the name. The new test passed three times and fails on the older code; C and Fortran were not tried. The tester agrees that an interrupted change can't be undone, and found the same of `cancel` and `connect(replace=True)` (bugs 1553 and 1554).
 
@@ -21,6 +21,6 @@ The call could only ignore Ctrl-C until the registry answers, or raise another e
 
 A narrower contract did not end this, so it is in the known issues again. The reference now says that such a change may have happened.
 
-`test_a_publish_that_is_interrupted_is_undone`, in `tests/api/test_late_signals.py`, is expected to fail. It pauses the log under a loop of such calls, since only a call's last step shows it.
+`test_a_publish_that_is_interrupted_is_undone`, in `tests/processes/test_late_signals.py`, is expected to fail. It pauses the log under a loop of such calls, since only a call's last step shows it.
 
 **Given up.** The argument above was read again, and holds. Nothing further was tried.

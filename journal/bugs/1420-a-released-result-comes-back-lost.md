@@ -13,6 +13,6 @@ To have the sender hold on instead would not do if that died after the release.
 
 **Cost.** Such a result is sent twice. A process remembers each ticket that it has found expired in this way, which is a few hundred bytes.
 
-**Test.** `test_a_result_that_is_released_on_its_way_and_made_again_is_right` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_result_that_is_released_on_its_way_and_made_again_is_right` in `tests/with_dask/test_results.py`.
 
 **Attacked.** A tester reran both first cases, which passed: 3 rounds with pauses, and 119 without a fault. They passed too with the copying of bug 1425's fix switched off. That copying hides this bug, so the test passes without this fix while it is there; with both reverted, the test and the first case fail. Killing the sender was not tried.

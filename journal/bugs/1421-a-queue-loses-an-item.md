@@ -10,6 +10,6 @@
 
 **Cost.** The stand-in holds nothing, so the producer has to send that handle again. Its standard error no longer shows the failure.
 
-**Test.** `test_a_queue_loses_no_item_whose_handle_cannot_be_pickled` in `tests/integrations/test_pools.py`.
+**Test.** `test_a_queue_loses_no_item_whose_handle_cannot_be_pickled` in `tests/pools/test_pools.py`.
 
 **Attacked.** A tester reran the pause and the drain, in which the consumer now gets a stand-in that raises the reason. No item was lost with a dropped handle as a key, in an array of objects or in a `JoinableQueue`, nor with a closed worker's handle in a lazy xarray. The new test passed three times and fails on the older code. A manager's queue still loses its item (bug 1555).

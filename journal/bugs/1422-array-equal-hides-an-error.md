@@ -10,6 +10,6 @@
 
 **Cost.** With `equal_nan=True` the error is NumPy's `TypeError`. A stand-in, or a handle to what is no array, has no shape to go by, and takes the other operand's.
 
-**Test.** `test_a_comparison_does_not_call_a_value_different_that_it_could_not_read` in `tests/integrations/test_numpy.py`.
+**Test.** `test_a_comparison_does_not_call_a_value_different_that_it_could_not_read` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester compared dropped handles to nine kinds of value, on either side, and a handle to a masked array, and each raised; with records on the left the error is NumPy's `TypeError`. The new test passed three times and fails on the older code. A list of handles to scalars or lists, and a lazy xarray whose node has restarted, are still called different (bug 1552).

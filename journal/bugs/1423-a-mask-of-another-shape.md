@@ -10,6 +10,6 @@
 
 **Cost.** Asking a handle for its mask reads all of that mask.
 
-**Test.** `test_a_masked_array_that_hides_nothing_can_be_given_another_shape` in `tests/integrations/test_numpy.py`.
+**Test.** `test_a_masked_array_that_hides_nothing_can_be_given_another_shape` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the first script, and tried `getmask`, `getmaskarray`, `count_masked`, records, and masking an element of a copy. None gave a wrong answer, and `getmaskarray` of a handle to records no longer raises. The new test passed three times and fails on the older code.

@@ -10,7 +10,7 @@
 
 **Cost.** Each such handle takes one more load, and its tuples are made anew. A carried one is stored as a listed one.
 
-**Test.** `test_a_result_outlives_the_worker_that_put_it` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_result_outlives_the_worker_that_put_it` in `tests/with_dask/test_tasks.py`.
 
 **An attempt that failed.** We first stored a deep copy of any result with such handles. That mended lists, dicts and plain objects, but caused bugs [1600](1600-a-copied-result-is-finalized.md), [1601](1601-a-copied-result-splits-a-dict.md), [1602](1602-a-copied-result-loses-its-file.md) and [1603](1603-storing-a-result-takes-quadratic-time.md).
 Those lost files and gave wrong answers silently, with no worker closed, whereas this bug raises an error. So we undid it. Even a list or a dict can't be copied safely, since something else may refer to it.
@@ -29,6 +29,6 @@ Nor is it plainly right. The user may still have that very object, which would t
 
 A narrower contract did not end this, so it is in the known issues again. Plain Dask does the same with a file that is closed. A passing test still records today's behaviour, and must go with a fix.
 
-`test_a_handle_in_a_results_list_outlives_the_worker_that_put_it`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+`test_a_handle_in_a_results_list_outlives_the_worker_that_put_it`, in `tests/with_dask/test_side_paths.py`, is expected to fail.
 
 **Given up.** Copying the result caused four worse bugs. Moving the handle in place would keep it alive through the `close` that promises to drop it. The value stays held, and the error is explicit.

@@ -10,6 +10,6 @@
 
 **Cost.** Two more small objects for each buffer in a fetched object. That was not timed.
 
-**Test.** `test_the_object_behind_a_buffer_that_is_out_of_band_has_only_its_bytes` in `tests/api/test_values.py`.
+**Test.** `test_the_object_behind_a_buffer_that_is_out_of_band_has_only_its_bytes` in `tests/values/test_values.py`.
 
 **Attacked.** A tester reran the first script, and fetched empty buffers and a Fortran-ordered array beside such a class. An array and a buffer's object stayed right after their handle was dropped and more was put, and their memory came back once they were let go. The new test passed three times and fails on the older code.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_subclass_keeps_the_attributes_that_its_pickle_does` in `tests/integrations/test_numpy.py`.
+**Test.** `test_a_subclass_keeps_the_attributes_that_its_pickle_does` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the first script, sent and put masked records in both byte orders, reversed, by field and as a subclass, and put `mrecords`, and all were right. The new test passed three times and fails on the older code. The fix caused bug 1551: a big-endian subclass that keeps a view of itself arrives with a view of another array.

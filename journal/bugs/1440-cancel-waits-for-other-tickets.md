@@ -10,6 +10,6 @@
 
 **Cost.** An owner keeps a ticket's id for each mirror that is under way.
 
-**Test.** `test_an_operators_cancel_does_not_wait_for_other_tickets` in `tests/faults/test_tickets_under_faults.py`.
+**Test.** `test_an_operators_cancel_does_not_wait_for_other_tickets` in `tests/tickets/test_tickets_under_faults.py`.
 
 **Attacked.** A tester reran the first script, which passes, and cancelled eight tickets under load while one host was paused and another then killed: each cancel succeeded, and no ticket could be loaded. The new test passed three times and fails on the older code. By reading, the model and the simulator now count a cancel as over in all the states that they did, and more, so they demand no less. The scripted traps pass even if the owner ignores unconfirmed mirrors altogether, as they would have before, so only the owner's unit test looks at that.

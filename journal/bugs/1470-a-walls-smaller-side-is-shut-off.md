@@ -10,6 +10,6 @@
 
 **Cost.** That survey.
 
-**Test.** `test_the_smaller_side_of_a_wall_stays_fit_for_repairs` in `tests/faults/test_shut_off_hosts.py` fails without the fix.
+**Test.** `test_the_smaller_side_of_a_wall_stays_fit_for_repairs` in `tests/networks/test_shut_off_hosts.py` fails without the fix.
 
 **Attacked.** A tester saw the test pass 3 runs of 3, and fail on the code before. But a sound host with a queue of fetches took the other sound hosts for walled off, asked only three that could not dial, and shut itself off for 10 to 13 s (bug 1560, 3 of 3 runs). That did not happen before the fix, or without the fetches.

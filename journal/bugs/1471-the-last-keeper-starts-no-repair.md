@@ -10,6 +10,6 @@
 
 **Cost.** A host that is cut off may copy a group to another on its side, and both are then expelled with it.
 
-**Test.** `test_the_last_keeper_repairs_though_a_wall_jams_most_of_its_links` in `tests/faults/test_shut_off_hosts.py` fails without the fix. See also `an_isolated_owner_repairs_only_as_the_last_keeper`, in `keeper/repair.rs`.
+**Test.** `test_the_last_keeper_repairs_though_a_wall_jams_most_of_its_links` in `tests/networks/test_shut_off_hosts.py` fails without the fix. See also `an_isolated_owner_repairs_only_as_the_last_keeper`, in `keeper/repair.rs`.
 
 **Attacked.** A tester saw the test pass 3 runs of 3, and fail on the code before. A last keeper was cut off with one other host from four, for 2 s after its backup's death or until both were expelled, and then one of the two was killed, or neither. All 40 checkpoints were read intact after the cut in each of 4 runs, also when only the other host was left. Three copies, full hosts and drains were not tried with it.

@@ -14,7 +14,7 @@ Eventfds can't be told apart, so they are trusted only while the socket is still
 **Cost.** Three calls of `fstat` to wake a sleeping node, and four at each heartbeat. A closed worker keeps its socket's number until it is dropped, as it kept a stand-in before. A worker whose descriptors were closed
 leaves its session mapped. A program must still not close our descriptors while another thread is using one.
 
-**Test.** `test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers` and `test_a_worker_that_takes_anothers_descriptors_numbers_is_unharmed` in `tests/api/test_inherited_arrays.py`.
+**Test.** `test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers` and `test_a_worker_that_takes_anothers_descriptors_numbers_is_unharmed` in `tests/processes/test_inherited_arrays.py`.
 
 **Attacked.** A second reader gave the numbers to sockets and to eventfds, with and without a fork, and then used and closed the worker. None was closed, but the doorbell was rung on the
 program's own eventfd. It too is now trusted only while the socket is ours: `test_a_worker_rings_no_eventfd_that_takes_the_doorbells_number`.

@@ -10,6 +10,6 @@
 
 **Cost.** Bug 856 is back.
 
-**Test.** `test_a_list_keeps_its_handles_when_its_empty_places_are_filtered_out` in `tests/integrations/test_numpy.py`.
+**Test.** `test_a_list_keeps_its_handles_when_its_empty_places_are_filtered_out` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the first script, which passed, as did the new test. The undoing was read, and not otherwise attacked.

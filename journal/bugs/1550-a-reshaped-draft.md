@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_draft_is_sealed_as_its_array_is_by_then` in `tests/integrations/test_numpy.py`.
+**Test.** `test_a_draft_is_sealed_as_its_array_is_by_then` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the first script, which passed, and saw the new test fail on the code before. About 900 drafts of many shapes, dtypes and both orders, most of them then reshaped, retyped or given other strides in place where NumPy allowed it, were read right on another host or refused. The asyncio form was not tried.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_subclass_keeps_its_views_of_itself` in `tests/integrations/test_numpy.py`.
+**Test.** `test_a_subclass_keeps_its_views_of_itself` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the first script, which passed. But a big-endian subclass whose view is made by `__setstate__`, and is None after `__array_finalize__`, arrives with None, as it did before the fix of bug 1427 (bug 1613). The new test was not run with the fix taken out.

@@ -14,7 +14,7 @@ We first held that no fix was possible. A tester showed that to be wrong for lis
 
 **Cost.** None.
 
-**Test.** The last case of bug 1422's test. `test_nor_does_it_if_the_error_is_not_raised_by_a_handle` in `tests/integrations/test_numpy.py` is expected to fail.
+**Test.** The last case of bug 1422's test. `test_nor_does_it_if_the_error_is_not_raised_by_a_handle` in `tests/values/test_numpy.py` is expected to fail.
 
 **Attacked.** A tester saw the new case fail on the code before, and found more that still says False: a list of handles to NumPy scalars or Python numbers, a list whose first element is no handle, two lists of handles, and a broadcast (bug 1612). The argument does not hold for lists, since NumPy calls the `__array__` of each handle from the comparison, and then the `__eq__` of one that gave an array of objects. The argument about xarray was only read.
 
@@ -27,4 +27,4 @@ A narrower contract did not end this, so it is in the known issues again. NumPy 
 **Fix.** A lazy variable's own `__array__` now gives that comparison the elements that raise. The fear that xarray would cache them was wrong: it caches only in `load`, which does not come this way.
 An array that is decoded, or that Dask computes, was [bug 3724](3724-a-decoded-lazy-variable-is-called-unequal.md).
 
-`test_a_lazy_variable_that_cannot_be_read_is_not_called_unequal`, in `tests/integrations/test_silent_misreadings.py`, shows it.
+`test_a_lazy_variable_that_cannot_be_read_is_not_called_unequal`, in `tests/values/test_values.py`, shows it.

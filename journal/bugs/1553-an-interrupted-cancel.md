@@ -8,7 +8,7 @@
 
 **Given up.** By argument, as for bug 1400. An owner that has heard may have freed the values, or told a loader that the ticket has expired, and neither can be taken back. An end in two steps would have the same wait in its second. The call could only ignore Ctrl-C until silent hosts answer, which breaks another promise.
 
-**Test.** `test_a_cancel_that_is_interrupted_is_undone` in `tests/faults/test_late_news.py` is expected to fail.
+**Test.** `test_a_cancel_that_is_interrupted_is_undone` in `tests/names/test_published_under_faults.py` is expected to fail.
 
 **Attacked.** A tester read the argument and found no flaw in it. The test failed as expected in every run beside load.
 
@@ -16,6 +16,6 @@
 
 A narrower contract did not end this, so it is in the known issues again. The reference now says that it may have happened.
 
-`test_a_cancel_that_is_interrupted_is_undone`, in `tests/api/test_late_signals.py`, is expected to fail.
+`test_a_cancel_that_is_interrupted_is_undone`, in `tests/processes/test_late_signals.py`, is expected to fail.
 
 **Given up.** The argument above was read again, and holds. Nothing further was tried.

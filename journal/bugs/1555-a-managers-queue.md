@@ -10,6 +10,6 @@
 
 **Cost.** As for bug 1421, the stand-in holds nothing, and the value is freed unless its producer still has it. A manager's list or dict gives a stand-in too, where it raised.
 
-**Test.** `test_a_managers_queue_loses_no_item_whose_handle_cannot_be_pickled` in `tests/integrations/test_pools.py`.
+**Test.** `test_a_managers_queue_loses_no_item_whose_handle_cannot_be_pickled` in `tests/pools/test_pools.py`.
 
 **Attacked.** A tester saw the new test fail on the code before, and pass in every run beside load. The first script still fails: the item arrives, but its handle raises, as the cost says, and the producer had let go of the value. A stand-in that was read from a manager's dict could not be written back over the good handle.

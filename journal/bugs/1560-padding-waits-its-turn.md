@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Test.** `test_a_host_with_a_queue_of_fetches_takes_no_sound_peer_for_walled_off` in `tests/faults/test_shut_off_hosts.py`.
+**Test.** `test_a_host_with_a_queue_of_fetches_takes_no_sound_peer_for_walled_off` in `tests/networks/test_shut_off_hosts.py`.
 
 **Attacked.** A tester reran the first script once, which passed, and saw the new test pass in every run beside load. It was not run with the fix taken out, and no new attack was made.
 A tester ran the new test five times beside load, and it passed each time. The first case was not rerun.

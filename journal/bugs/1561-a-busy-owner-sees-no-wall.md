@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** The case `wall` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` in `tests/faults/test_shut_off_hosts.py`.
+**Test.** The case `wall` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` in `tests/networks/test_shut_off_hosts.py`.
 
 **Attacked.** A tester reran the first case once beside heavy load, and nothing was lost, though the repair ended only just in time. The new test passed five times beside load. It was not run with the fix taken out.

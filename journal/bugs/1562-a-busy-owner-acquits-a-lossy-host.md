@@ -10,6 +10,6 @@
 
 **Cost.** A trial may open one more connection to a peer.
 
-**Test.** The case `loss` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` in `tests/faults/test_shut_off_hosts.py`.
+**Test.** The case `loss` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` in `tests/networks/test_shut_off_hosts.py`.
 
 **Attacked.** A tester reran the first case eight times beside load; it lost values once, with eight clusters on five cores. With the sound hosts' ways to the owner at 30 Mbit/s, the owner finds them slow too, and the repair stays with the lossy host: five runs of six lost everything (bug 1642, which is what is left of this one). The new test first had that set-up, and failed 6 times of 16 (bug 1641). With every host throttled alike it passed 18 times of 18, and failed three times of three on the code before the fix.

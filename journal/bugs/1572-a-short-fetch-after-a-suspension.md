@@ -8,4 +8,4 @@
 
 **Given up.** Leaving that wait out of a `timeout` would break the promise that a call keeps to it, since the process is running meanwhile. We did not build it. The fix of bug 800 stays, since that bug was a wrong answer.
 
-**Test.** `test_a_short_fetch_does_not_wait_for_a_host_that_is_still_suspended`, in `tests/faults/test_suspension.py`, is expected to fail.
+**Test.** `test_a_short_fetch_does_not_wait_for_a_host_that_is_still_suspended`, in `tests/membership/test_suspension.py`, is expected to fail.

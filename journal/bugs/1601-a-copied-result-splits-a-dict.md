@@ -10,6 +10,6 @@
 
 **Cost.** Most of [bug 1425](1425-a-result-ends-with-the-users-worker.md) is open again.
 
-**Test.** `test_the_parts_of_a_result_still_share_a_dict` in `tests/integrations/test_dask.py`.
+**Test.** `test_the_parts_of_a_result_still_share_a_dict` in `tests/with_dask/test_results.py`.
 
 **Attacked.** A tester reran the script that first showed this bug, once, after the copy was undone, and it passed. So did the new tests of finalizers and of handles that a task drops after a scatter or a gather. Spilling and the loss of a Dask worker were not tried, and the change was not reverted.

@@ -10,6 +10,6 @@
 
 **Cost.** `drop` does nothing to a handle that the task and Dask both have.
 
-**Test.** `test_nor_is_what_a_task_has_scattered_or_gathered` in `tests/integrations/test_dask.py`.
+**Test.** `test_nor_is_what_a_task_has_scattered_or_gathered` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester reran the script that first showed this bug, once, after the copy was undone, and it passed. So did the new tests of finalizers and of handles that a task drops after a scatter or a gather. Spilling and the loss of a Dask worker were not tried, and the change was not reverted.

@@ -10,6 +10,6 @@
 
 **Cost.** Such an attribute has the right numbers, but is no view of the array that it comes with.
 
-**Test.** `test_one_that_only_unpickling_makes_has_its_numbers` in `tests/integrations/test_numpy.py`.
+**Test.** `test_one_that_only_unpickling_makes_has_its_numbers` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the first script, which passed, and sent and put such a subclass in six dtypes, five of them big-endian, and in both orders. The view had the right numbers each time. Writes through the view and structured dtypes were not tried, and the fix was not reverted.

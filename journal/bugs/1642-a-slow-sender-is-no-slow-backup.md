@@ -10,6 +10,6 @@
 
 **Cost.** One or two more rounds of 1 MB each time that a slow source is examined, and its verdict comes that much later. A host that only sends slowly keeps the copies that it has, and a put or repair that is under way stays with it.
 
-**Test.** The case `loss_beside_slow_senders` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` in `tests/faults/test_shut_off_hosts.py`. Without the fix it fails only now and then: in 6 runs of 16 beside load, and in 1 of 4 later.
+**Test.** The case `loss_beside_slow_senders` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` in `tests/networks/test_shut_off_hosts.py`. Without the fix it fails only now and then: in 6 runs of 16 beside load, and in 1 of 4 later.
 
 **Attacked.** A tester ran the script that first showed it three times at once on four cores, and once each with a wall and with a cap of 100 Mbit/s. None of the 600 values was lost in any run, and the test's three cases passed once. A host that is slow in both directions, or that changes from one to the other, was not tried, and the fix was not reverted.

@@ -10,6 +10,6 @@
 
 **Cost.** On a host where 32 MiB already wait for room, a message with carried values has not arrived until they have been pulled. Unless it is flushed, it can be lost with its sender's host.
 
-**Test.** `test_carried_values_that_find_a_host_full_wait_with_their_senders`, in `tests/api/test_carried.py`, found 173 MB in the node without the limit. `only_so_many_enclosures_wait_for_room_and_the_rest_are_pulled`, in `protocol/copies.rs`, checks that the allowance comes back.
+**Test.** `test_carried_values_that_find_a_host_full_wait_with_their_senders`, in `tests/handoffs/test_carried_values.py`, found 173 MB in the node without the limit. `only_so_many_enclosures_wait_for_room_and_the_rest_are_pulled`, in `protocol/copies.rs`, checks that the allowance comes back.
 
 **Attacked.** Another reader had three hosts send some 25,000 carried values, a part of them shared, to a 16 MiB host that was filled and emptied while nodes were paused at random. Every message came in order with the right bytes, and all was freed.

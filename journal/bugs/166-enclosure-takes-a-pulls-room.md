@@ -10,6 +10,6 @@
 
 **Cost.** For a moment such a value is in the store twice.
 
-**Test.** `test_a_value_that_is_being_pulled_keeps_its_room_when_a_message_brings_it`, in `tests/api/test_carried.py`, timed out without it.
+**Test.** `test_a_value_that_is_being_pulled_keeps_its_room_when_a_message_brings_it`, in `tests/handoffs/test_carried_values.py`, timed out without it.
 
 **Attacked.** The load that was tried on [bug 165](165-enclosures-fill-a-full-node.md) sent the same values from several hosts, and found no fault.

@@ -10,6 +10,6 @@
 
 **Cost.** `dumps` copies its ticket's list of handles once more.
 
-**Test.** `test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave` in `tests/api/test_unfinished_tickets.py` closes 100 workers. It does not force the race, and failed without the fix for both kinds of ticket.
+**Test.** `test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave` in `tests/tickets/test_unfinished_tickets.py` closes 100 workers. It does not force the race, and failed without the fix for both kinds of ticket.
 
 **Attacked.** A second reader closed 60 workers, each while three threads made tickets. Every ticket that had been given could be loaded, and no other was left.

@@ -10,6 +10,6 @@
 
 **Cost.** A dtype with fields or metadata is pickled once more at each put. A part of such an array fetches all of it, `handle.dtype` lacks the metadata, and `create` refuses the dtype.
 
-**Test.** `test_an_array_holds_the_handles_in_its_dtypes_metadata` in `tests/api/test_nests.py`.
+**Test.** `test_an_array_holds_the_handles_in_its_dtypes_metadata` in `tests/handoffs/test_nests.py`.
 
 **Attacked.** A tester put 28 arrays with a handle in the metadata of a dtype, a field, a subarray or an overlaid field, or in a field's title, plain, masked, strided and in a dictionary. Another worker fetched each twice and read its shape and dtype without an error, and nothing stayed. The test was not run without the fix.

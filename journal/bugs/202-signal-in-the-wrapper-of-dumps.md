@@ -10,6 +10,6 @@
 
 **Cost.** None that is known.
 
-**Test.** `test_a_signal_at_any_instant_of_dumps_leaves_no_ticket` in `tests/api/test_signals.py`.
+**Test.** `test_a_signal_at_any_instant_of_dumps_leaves_no_ticket` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester's random [alarms](234-signal-in-the-tail-of-recv.md) interrupted over 50,000 calls of `dumps` on three versions of Python, and no value stayed. The first case passes.

@@ -17,7 +17,7 @@ Now only a sender that adds to those parcels is throttled, until its own have be
 **Cost.** The message still waits until its host has room for it. While a bulky parcel is held back, every message
 that carries values to that host, or has a long body, may wait up to 20 ms longer.
 
-**Test.** `test_a_message_that_waits_for_room_leaves_the_room_for_fetches` in `tests/api/test_waiting_for_room.py`, with and without long messages behind it. `test_a_bulky_message_has_spare_copies_evicted` guards the making of room.
+**Test.** `test_a_message_that_waits_for_room_leaves_the_room_for_fetches` in `tests/puts/test_waiting_for_room.py`, with and without long messages behind it. `test_a_bulky_message_has_spare_copies_evicted` guards the making of room.
 `test_messages_that_queue_behind_it_block_only_their_own_sender` is for the relative.
 
 **The rest.** If fetches that were still held had taken the store beyond its size, a parcel that was not bulky could half arrive too, and stop every fetch there. [Bug 342's rule](342-messages-that-share-values.md) covers every parcel:

@@ -10,6 +10,6 @@
 
 **Cost.** A result's tickets travel twice: in its pickle, and in its header.
 
-**Test.** `test_a_dataset_holds_a_result_that_a_task_published` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_dataset_holds_a_result_that_a_task_published` in `tests/with_dask/test_datasets_and_answers.py`.
 
 **Attacked.** A tester reran the first case and Dask's tests, and read the change. That found nothing.

@@ -10,6 +10,6 @@
 
 **Cost.** Such an array now takes one open ticket, as a list does. A dropped handle in it raises when it is sent, as in a list.
 
-**Test.** `test_an_array_of_handles_holds_them_as_a_list_does` in `tests/integrations/test_dask.py`.
+**Test.** `test_an_array_of_handles_holds_them_as_a_list_does` in `tests/with_dask/test_datasets_and_answers.py`.
 
 **Attacked.** A tester reran the first case and Dask's tests, and read how headers and nested serializers pass the tickets on. That found nothing but [bug 323](323-dask-worker-dies-in-run.md).

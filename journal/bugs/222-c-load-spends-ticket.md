@@ -10,6 +10,6 @@
 
 **Cost.** Such a ticket holds its values until it is loaded, declined or cancelled.
 
-**Test.** `test_a_ticket_that_only_python_can_read_is_not_spent` in `tests/integrations/test_c.py`.
+**Test.** `test_a_ticket_that_only_python_can_read_is_not_spent` in `tests/languages/test_c.py`.
 
 **Attacked.** A tester reran the first case. `moorings_loads` keeps the promise by itself: the program calls nothing more, and Python then loads the ticket.

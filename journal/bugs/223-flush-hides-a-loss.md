@@ -13,6 +13,6 @@ The error names the receivers that were missed, up to 16 at a time.
 
 **Cost.** A send notes its thread. One loss can raise in several threads, once in each.
 
-**Test.** `tests/api/test_flushing.py`.
+**Test.** `tests/messages/test_messages.py`.
 
 **Attacked.** A tester repeated the first case, and all twelve flushes raised. With tasks in place of threads, a flush still confirmed a lost message: [bug 310](310-a-task-is-not-told-of-its-loss.md). Flushes that time out, or overlap a send, were only read.

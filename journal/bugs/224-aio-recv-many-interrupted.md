@@ -11,7 +11,7 @@ A call that is closed before that puts its message back, takes its load back, or
 
 **Cost.** None that is known.
 
-**Test.** `test_an_interrupted_recv_many_on_a_loop_leaves_all_that_it_had_taken`, and the tests of a signal at any instant, in `tests/api/test_signals.py`.
+**Test.** `test_an_interrupted_recv_many_on_a_loop_leaves_all_that_it_had_taken`, and the tests of a signal at any instant, in `tests/processes/test_signals.py`.
 
 **A lost wake-up.** An ordinary exception that a handler raises in one of the event loop's callbacks is only logged by asyncio. If the callback was to wake a call, that waited beyond its timeout, or for ever.
 Now each timer has a second one, and a bell's callback that is interrupted wakes every call. If the exception came as the future handed its task's next step to the loop, that step is taken anyway.

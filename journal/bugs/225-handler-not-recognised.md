@@ -10,6 +10,6 @@
 
 **Cost.** Unpickling that runs Python first reads every signal's handler, which takes 64 short calls. If a body's own code calls a function that is also a handler, and that raises, the message is put back.
 
-**Test.** `test_a_handler_is_known_whatever_it_does_to_its_arguments` in `tests/api/test_signals.py`.
+**Test.** `test_a_handler_is_known_whatever_it_does_to_its_arguments` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester reran the first case, and ran the tests on Python 3.12 and 3.13. The rest was only read, and nothing was found.

@@ -10,6 +10,6 @@
 
 **Cost.** None that is known.
 
-**Test.** `test_a_handlers_exception_is_not_taken_for_a_body_that_needs_another_way` in `tests/api/test_signals.py`.
+**Test.** `test_a_handlers_exception_is_not_taken_for_a_body_that_needs_another_way` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester reran the first case, and found a relative in `put`, [bug 331](331-put-swallows-a-signal.md). Of the random [alarms](234-signal-in-the-tail-of-recv.md), three were swallowed, on Python 3.12 and 3.13. Each came in a weak reference's callback in Python's import code, where Python prints an exception and goes on.

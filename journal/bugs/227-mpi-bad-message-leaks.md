@@ -10,6 +10,6 @@
 
 **Cost.** A second load after such a failure. C and Fortran have one more call, `moorings_decline`, as the MPI module is built on the public ones.
 
-**Test.** The scenes `unreadable` and `mixed` in `tests/integrations/test_mpi.py`.
+**Test.** The scenes `unreadable` and `mixed` in `tests/languages/test_mpi.py`.
 
 **Attacked.** A tester reran the first case and the scenes, and asked by reading whether `moorings_decline` is needed. It is, because of [bug 222](222-c-load-spends-ticket.md): the failed load was how an addressee in C or Fortran gave up its share, and a cancel ends everybody's.

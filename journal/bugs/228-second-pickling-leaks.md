@@ -10,7 +10,7 @@
 
 **Cost.** Such a message is searched, as [a value is](058-handle-in-an-inner-pickle.md). A ticket that can't be seen stays, which is what was given up there.
 
-**Test.** `test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries` in `tests/api/test_nests.py`.
+**Test.** `test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries` in `tests/handoffs/test_nests.py`.
 
 **Given up: a late free.** A `send` that fails keeps the tickets of its inner pickles.
 Take one `__getstate__` that returns its pickle compressed, and another that first keeps that pickle, or writes it to a pipe. In both, the handle is asked the same and the outer pickle is the same, and the program then drops its handle.
@@ -21,7 +21,7 @@ That a later call now [holds a cached pickle's value again](058-handle-in-an-inn
 **Given up: a late free in Dask.** The plugin finds the handles in an object by a pickling that it throws away, and those tickets stay too.
 A search that reads the attributes of an object with its own `__getstate__` or `__reduce__`, and calls neither, was tried. It left no ticket. But it missed a handle that `__getstate__` takes from a table beside the object.
 When Dask spilled that result, nothing held the value, and its next task raised `HandleExpired`. That is an early free, so it was undone. Nor can the search withdraw the tickets that it has caused, for the reason above.
-`test_a_result_that_pickles_its_own_handle_leaves_no_ticket` in `tests/integrations/test_dask.py` is expected to fail.
+`test_a_result_that_pickles_its_own_handle_leaves_no_ticket` in `tests/with_dask/test_datasets_and_answers.py` is expected to fail.
 
 **Attacked.** A tester reran the first case, and found that the fix could free a value early, which is [bug 330](330-cached-inner-pickle-in-an-array.md).
 

@@ -10,7 +10,7 @@
 
 **Cost.** The sender pickles each class twice, and hashes the arrays that it uses. Instances of two editions are of two classes, so `isinstance`, and `==` of dataclasses and enumerations, tell them apart. What the receiver changes in a class is no longer reset by the next message. A class is cyclic garbage, so its handles last until Python collects it.
 
-**Test.** `test_receiving_an_instance_does_not_change_what_an_older_one_computes` in `tests/integrations/test_notebooks.py`. The two after it check that classes are not made needlessly, or kept wrongly.
+**Test.** `test_receiving_an_instance_does_not_change_what_an_older_one_computes` in `tests/notebooks/test_cells.py`. The two after it check that classes are not made needlessly, or kept wrongly.
 
 **Attacked.** A tester sent flags, generic and abstract classes, metaclasses, and classes that refer to each other, before and after using them. Merely reading `__annotations__` made a second edition. That is mended:
 `test_what_functools_caches_travels_with_its_definition`. A method that counts in a global now goes on counting in the instances of later messages, as that of an imported class does. That is the cost above, and the guide now says so.

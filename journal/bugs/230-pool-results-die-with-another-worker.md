@@ -10,7 +10,7 @@
 
 **Cost.** A process that gets handles from a pool has one more worker, until it exits. Closing the program's own worker no longer frees those results: dropping them does.
 
-**Test.** `test_results_outlive_a_worker_that_was_open_while_they_came` in `tests/integrations/test_pools.py`.
+**Test.** `test_results_outlive_a_worker_that_was_open_while_they_came` in `tests/pools/test_pools.py`.
 
 **Attacked.** A tester reran the first case, and repeated it with joblib's `loky` and `multiprocessing` backends. Results were then sent, put, published, fetched together and through asyncio, and given back to the pool.
 A pool within a pool, and a result after the node had restarted, were tried too. All were right, and nothing was left.

@@ -10,6 +10,6 @@
 
 **Cost.** They override methods that xarray does not call public.
 
-**Test.** `test_every_slice_selects_what_it_would_in_memory` and the two after it, in `tests/integrations/test_xarray.py`.
+**Test.** `test_every_slice_selects_what_it_would_in_memory` and the two after it, in `tests/values/test_xarray.py`.
 
 **Attacked.** A tester compared 30,000 random chains of slices, indices, masks, points and transposes with the same in memory, a tenth of them after a ticket. None differed or raised.

@@ -10,6 +10,6 @@
 
 **Cost.** One more copy at each fetch of such a subclass.
 
-**Test.** `test_a_pickled_array_keeps_its_byte_order_and_its_hard_mask` in `tests/integrations/test_numpy.py`.
+**Test.** `test_a_pickled_array_keeps_its_byte_order_and_its_hard_mask` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester reran the first case, and put 112 mixtures of dtype, subclass, hard mask and strides. All came back as they were.

@@ -10,7 +10,7 @@
 
 **Cost.** `attach` replaces a function in Dask's client.
 
-**Test.** `test_a_scatter_that_fails_leaves_nothing` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_scatter_that_fails_leaves_nothing` in `tests/with_dask/test_datasets_and_answers.py`.
 
 **Attacked.** A tester killed the worker before it read its part. Through the scheduler nothing stayed. A direct scatter left its ticket for good, which the first fix had only described.
 That is mended: `test_a_scatter_to_a_worker_that_dies_before_it_reads_leaves_nothing`. [Bug 323](323-dask-worker-dies-in-run.md) is a relative.

@@ -15,7 +15,7 @@
 
 **Cost.** A pending call for each `send` and `recv` on the main thread, which was not timed. With asyncio, what a call has used is freed at the program's next call of anything.
 
-**Test.** `test_a_signal_while_recv_tidies_up_does_not_lose_the_message` in `tests/api/test_signals.py`.
+**Test.** `test_a_signal_while_recv_tidies_up_does_not_lose_the_message` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester sent real alarms at random instants into `send`, `recv`, `recv_many`, `dumps` and `loads`, blocking and on a loop: over 200,000 calls on Python 3.11, 3.12 and 3.13. No call that raised within our Python code had taken, sent or left anything.
 But the last step of a blocking call was open to a signal, which is [bug 332](332-signal-in-the-last-step.md). The tests of signals pass on all three versions, and the case that first showed this bug passes. No later Python was tried.

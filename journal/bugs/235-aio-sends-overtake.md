@@ -10,6 +10,6 @@
 
 **Cost.** While a send by name waits, each send by id asks the node who has that name, unless that is known; and the other way round. If the node can't tell, the later send waits for the earlier.
 
-**Test.** `test_sends_keep_their_order_however_they_name_their_receiver` and `test_a_send_that_waits_for_a_name_holds_up_none_to_another_worker` in `tests/api/test_aio.py`.
+**Test.** `test_sends_keep_their_order_however_they_name_their_receiver` and `test_a_send_that_waits_for_a_name_holds_up_none_to_another_worker` in `tests/processes/test_aio.py`.
 
 **Attacked.** A tester had 4,500 tasks send by name, by id and to a `Worker`, with cancellations, timeouts and a name that nobody had. Exactly those that returned arrived, and in order. A send that waited while its name was taken over went to the new holder. The first case passes.

@@ -10,6 +10,6 @@
 
 **Cost.** None that is known.
 
-**Test.** `test_a_signal_after_a_pickles_last_handle_spends_nothing` in `tests/api/test_interruptions.py` is the case that was found. The rest is `test_a_signal_while_pickle_loads_tidies_up_spends_nothing` in `tests/api/test_signals.py`.
+**Test.** `test_a_signal_after_a_pickles_last_handle_spends_nothing` in `tests/processes/test_interruptions.py` is the case that was found. The rest is `test_a_signal_while_pickle_loads_tidies_up_spends_nothing` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester reran the first case, and ran the test of the rest on Python 3.12 and 3.13. Nothing was found.

@@ -11,6 +11,6 @@ An asyncio send wakes those behind it before each step, so that it has no call t
 
 **Cost.** Such a send encodes its request twice, and is not sent while another thread keeps the GIL.
 
-**Test.** `test_a_signal_while_send_tidies_up_is_not_raised_from_it`, `test_a_send_that_has_sent_does_not_wait_for_another_thread` and `test_a_signal_at_any_instant_of_a_send_on_a_loop_sends_nothing` in `tests/api/test_signals.py`.
+**Test.** `test_a_signal_while_send_tidies_up_is_not_raised_from_it`, `test_a_send_that_has_sent_does_not_wait_for_another_thread` and `test_a_signal_at_any_instant_of_a_send_on_a_loop_sends_nothing` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester reran the first case, which passes. But most alarms in a loop of small sends were still raised from one that had sent, which is [bug 332](332-signal-in-the-last-step.md).

@@ -10,7 +10,7 @@
 
 **Cost.** The sender pickles each named function of a notebook twice. A value with such a definition can't be fetched once its cell has been edited, or such a constant has changed.
 
-**Test.** `test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one` in `tests/integrations/test_notebooks.py`.
+**Test.** `test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one` in `tests/notebooks/test_classes.py`.
 
 **Attacked.** A tester finds the error a fix: the guide has always said that a definition can't take a worker, and the first case now raises where it gave `lat=-30`.
 But only a function's outermost code was compared. If it was decorated, or only its helper or its `dt` had changed, the later one was still run in silence. That is mended:

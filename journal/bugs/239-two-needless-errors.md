@@ -13,7 +13,7 @@ Making every procedure `recursive` was tried first. With that flag gfortran 12 t
 
 **Cost.** Such a model needs one more compiler command, even if it puts only once.
 
-**Test.** `test_a_script_whose_path_is_not_utf_8_can_put` in `tests/operations/test_commands.py`, and `test_a_program_may_have_static_locals_and_the_module_says_that_it_may_not` in `tests/integrations/test_fortran.py`.
+**Test.** `test_a_script_whose_path_is_not_utf_8_can_put` in `tests/watching/test_commands.py`, and `test_a_program_may_have_static_locals_and_the_module_says_that_it_may_not` in `tests/languages/test_fortran.py`.
 
 **Attacked.** A tester reran the first case. The path works, and the module that is built with the flag stops at `moorings_connect`. The tester finds that a fix: the modules are promised as Fortran 2018,
 the flag turns off the standard's rule for local variables, and a model that needs it still runs.

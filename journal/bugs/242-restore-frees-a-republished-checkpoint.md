@@ -29,7 +29,7 @@ So a restore gives the answer that hides no loss.
 **Test.** `a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_backup` in `crates/protocol/tests/old_records.rs`.
 `test_an_unpublished_name_stays_so_though_its_keeper_dies` and `test_a_lost_edition_does_not_give_way_to_an_older_one_whose_keeper_returns` in `tests/test_restore_races.py`.
 `test_a_backup_with_an_earlier_lost_edition_undoes_no_unpublish` there fails without the rule about runs.
-`test_an_unpublish_outlives_the_restart_of_every_host_in_turn` in `tests/faults/test_late_news.py` fails unless removals are handed on.
+`test_an_unpublish_outlives_the_restart_of_every_host_in_turn` in `tests/names/test_published_under_faults.py` fails unless removals are handed on.
 For bug 605, `test_an_unpublish_outlives_restarts_while_the_names_are_unsettled` in `tests/test_restore_races.py` and `test_a_lost_name_outlives_restarts_while_the_names_are_unsettled` in `tests/test_repeated_restores.py` fail without the fix.
 
 **Attacked.** A tester reran the first case, which passes, and broke the fix on real processes. After a restore without the keeper of day 1, the keeper of day 2 died and the other came back.

@@ -11,6 +11,6 @@ or a draft sealed. So an `MPI_Send` of the next array at that address could send
 
 **Cost.** One system call for each fetched buffer that is let go of, and page faults when the same pages are next read.
 
-**Test.** `test_ucx_hears_when_an_address_stops_meaning_its_pages` in `tests/faults/test_unusual_workers.py`. There was no RDMA card, so no stale page was seen to be sent, and other libraries' hooks were not tried.
+**Test.** `test_ucx_hears_when_an_address_stops_meaning_its_pages` in `tests/handoffs/test_memory_after_faults.py`. There was no RDMA card, so no stale page was seen to be sent, and other libraries' hooks were not tried.
 
 **Attacked.** A tester dropped one of two arrays of a value, and every other one of 2,000 small arrays, and the rest stayed right. All four cases of the test fail without the fix. It had no RDMA card either.

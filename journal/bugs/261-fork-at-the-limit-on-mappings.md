@@ -11,6 +11,6 @@ for them the child shares its parent's, as it already did for want of a descript
 
 **Cost.** Eight mappings, and up to about 50 system calls in a fork. Other calls still abort if the process has no memory to allocate, and so can a fork if another thread takes the places first.
 
-**Test.** `test_a_fork_at_the_limit_on_mappings_harms_neither_side` in `tests/api/test_inherited_arrays.py`. It also checks the child's array after its parent has let go.
+**Test.** `test_a_fork_at_the_limit_on_mappings_harms_neither_side` in `tests/processes/test_inherited_arrays.py`. It also checks the child's array after its parent has let go.
 
 **Attacked.** A tester ran that test with nine other numbers of spare mappings, from 2 to 18, and both sides were right. Without the fix only its case with none fails. The order of the locks was only read.

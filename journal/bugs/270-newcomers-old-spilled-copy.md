@@ -13,7 +13,7 @@ A keeper that has slept through its replacement, and wakes as the newcomer, trea
 **Cost.** Those values are copied again. The spare can no longer mend keepers whose copies are all bad, though [it stays for its own host](842-a-former-keeper-throws-away-the-last-bytes.md).
 A copy that goes bad just after its repair is still not noticed until it is read.
 
-**Test.** `test_a_newcomers_old_spilled_copy_does_not_replace_the_last_good_one` in `tests/operations/test_spilling.py`, and `a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk` in `crates/protocol/tests/unreadable.rs`.
+**Test.** `test_a_newcomers_old_spilled_copy_does_not_replace_the_last_good_one` in `tests/keeping/test_spilling.py`, and `a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk` in `crates/protocol/tests/unreadable.rs`.
 
 **Attacked.** A tester read the change, ran its tests, and ran 28 rounds on five spilling nodes in which keepers slept through their replacement while disks failed or hung. Nothing was lost, though no bytes were damaged in those rounds.
 Another damaged the copy of an expelled keeper, which passed by the rule: [bug 326](326-rejoined-newcomers-old-copy.md). So did a newcomer that slept through both its promotion and its replacement: [bug 361](361-a-newcomer-sleeps-through-its-promotion.md).

@@ -10,6 +10,6 @@
 
 **Cost.** One message for each result with handles, after such a restart. The arguments and datasets that were held through the dead node still go with it, as [the guide](../../docs/guide/dask.md#limits) says.
 
-**Test.** `test_the_scheduler_holds_results_again_after_its_node_restarts` in `tests/integrations/test_dask.py`.
+**Test.** `test_the_scheduler_holds_results_again_after_its_node_restarts` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester ran its test, and only read the rest. A Dask worker on the same node tells the new mailbox nothing of its old results, since their handles ended too. The guide says to restart it.

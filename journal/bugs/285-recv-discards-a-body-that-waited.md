@@ -10,6 +10,6 @@
 
 **Cost.** A message whose code always raises one of those stays first in line for a `recv` that matches it. `loads` and `lookup` now raise those too, in place of `BadMessage`.
 
-**Test.** `test_a_message_whose_own_code_waited_in_vain_can_be_received_again` in `tests/api/test_signals.py`.
+**Test.** `test_a_message_whose_own_code_waited_in_vain_can_be_received_again` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester read the change, and ran its test on Python 3.11, 3.12 and 3.13. Nothing was found beyond the cost above.

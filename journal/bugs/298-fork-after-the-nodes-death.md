@@ -11,7 +11,7 @@ That was already so of a fork just before the worker noticed the death.
 
 **Cost.** None.
 
-**Test.** `test_what_a_worker_lets_go_of_after_a_fork_comes_back_beside_a_paused_worker` in `tests/api/test_inherited_arrays.py`.
+**Test.** `test_what_a_worker_lets_go_of_after_a_fork_comes_back_beside_a_paused_worker` in `tests/processes/test_inherited_arrays.py`.
 `test_a_worker_that_frees_a_dead_nodes_memory_spares_children_and_paused_workers` checks the arrays of such a child.
 
 **Attacked.** A tester had four workers fork often after their node was killed, some with no descriptors, and with the janitor killed too in most rounds. In 16 rounds, with 2,832 children, no array was wrong.

@@ -8,4 +8,4 @@
 
 **Fix.** It first [finds an heir for each group](../decisions/stopping.md), and exits with 1 if it can't.
 
-**Test.** `test_orderly_restarts_lose_nothing_though_none_waits_for_the_ready_line` and the two after it, in `tests/operations/test_founding.py`, fail on the old code. `crates/protocol/tests/hosts/stops.rs` has the races.
+**Test.** `test_orderly_restarts_lose_nothing_though_none_waits_for_the_ready_line` and the two after it, in `tests/membership/test_founding.py`, fail on the old code. `crates/protocol/tests/hosts/stops.rs` has the races.

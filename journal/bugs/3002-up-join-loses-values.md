@@ -8,4 +8,4 @@
 
 **Fix.** Nodes that [stop together](../decisions/stopping.md) don't count on each other. The supervisor wakes any that is paused, and waits for as long as they try. If one fails, `up` exits with 1, and `LocalCluster.close` warns.
 
-**Test.** `test_ctrl_c_of_up_join_leaves_its_values_to_the_cluster` and its two neighbours, in `tests/faults/test_restarts.py`, fail on the old code.
+**Test.** `test_ctrl_c_of_up_join_leaves_its_values_to_the_cluster` and its two neighbours, in `tests/membership/test_log.py`, fail on the old code.

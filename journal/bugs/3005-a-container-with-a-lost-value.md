@@ -8,4 +8,4 @@
 
 **Fix.** Every value in a nest is required. One that the publisher's host can read is saved again, and otherwise `publish` raises `ValueLost`. [Mended containers](../decisions/mended-containers.md) has the design and its cost.
 
-**Test.** `test_a_lost_value_stops_a_publish_even_in_a_container` and `test_publishing_a_container_saves_the_lost_value_that_this_host_has`, in `tests/faults/test_lost_values.py`. The first replaces a test that pinned the bug.
+**Test.** `test_a_lost_value_stops_a_publish_even_in_a_container` and `test_publishing_a_container_saves_the_lost_value_that_this_host_has`, in `tests/fetches/test_lost_values.py`. The first replaces a test that pinned the bug.

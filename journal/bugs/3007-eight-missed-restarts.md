@@ -9,4 +9,4 @@
 **Fix.** The roster keeps 4,096 generations. A packet still names eight, since every entry and heartbeat carries them. For 10 s after a node has been heard from further back, it names all since that node's.
 A node that misses more than 4,096 recoveries is still a stranger.
 
-**Test.** `test_paused_keepers_come_back_after_eight_restarts_of_another_host`, in `tests/faults/test_stranded_copies.py`, and `a_paused_host_returns_after_many_recoveries` in `crates/control/tests/log`.
+**Test.** `test_paused_keepers_come_back_after_eight_restarts_of_another_host`, in `tests/fetches/test_lost_values.py`, and `a_paused_host_returns_after_many_recoveries` in `crates/control/tests/log`.

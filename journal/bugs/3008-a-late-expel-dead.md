@@ -17,8 +17,8 @@ To salvage the struck host's bytes under new ids can't mend it either. Every han
 a lookup would give an object after an earlier one had called it lost, and its program had started afresh.
 
 **Test.** `no_death_is_appended_once_the_majority_has_been_gone_for_a_round_trip`, in `crates/control/tests/log`, tries the pause at each millisecond. `a_death_is_not_committed_after_its_host_has_returned` shows what is left, and is expected to fail.
-`test_an_expel_dead_that_failed_spares_a_host_that_is_back`, in `tests/faults/test_stranded_copies.py`, could still hit that moment, so it keeps its mark.
+`test_an_expel_dead_that_failed_spares_a_host_that_is_back`, in `tests/fetches/test_lost_values.py`, could still hit that moment, so it keeps its mark.
 
 ## How it ended
 
-The death can still be committed late, but the host now [freezes](../decisions/freezing.md) with its last copies, and `moorings salvage` saves them. The objection above was to giving them new ids unasked. An operator's `load` is a publish that somebody made. The tests are `a_host_that_is_struck_late_freezes_with_its_copies`, `test_an_expel_dead_that_failed_destroys_no_copy_of_a_host_that_is_back`, and those of `tests/faults/test_frozen_nodes.py`.
+The death can still be committed late, but the host now [freezes](../decisions/freezing.md) with its last copies, and `moorings salvage` saves them. The objection above was to giving them new ids unasked. An operator's `load` is a publish that somebody made. The tests are `a_host_that_is_struck_late_freezes_with_its_copies`, `test_an_expel_dead_that_failed_destroys_no_copy_of_a_host_that_is_back`, and those of `tests/fetches/test_lost_values.py`.

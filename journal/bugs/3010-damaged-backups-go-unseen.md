@@ -8,4 +8,4 @@
 
 **Fix.** A node [reads its spilled copies in the background](../decisions/scrubbing.md), and mends those that are damaged. That page has the cost, and how long a round takes.
 
-**Test.** `test_values_survive_a_death_10_s_after_their_spilled_backups_were_damaged`, in `tests/faults/test_stranded_copies.py`, failed before. It waits the 10 s that two faults are promised to need between them.
+**Test.** `test_values_survive_a_death_10_s_after_their_spilled_backups_were_damaged`, in `tests/fetches/test_lost_values.py`, failed before. It waits the 10 s that two faults are promised to need between them.

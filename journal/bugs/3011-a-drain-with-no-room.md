@@ -9,4 +9,4 @@
 **Fix.** A drain is undone as soon as its command has gone. It also fails once no group has left its host for `expel_after` and 10 s, if `status` calls that host irreplaceable and no newcomer is pulling.
 Either sign alone would end drains that could finish: a half-made copy counts as taken room, and a full newcomer may be about to be replaced.
 
-**Test.** `test_a_drain_with_no_room_is_undone_once_its_command_has_gone`, in `tests/faults/test_limits_of_waits.py`, failed before. `test_a_drain_with_no_room_says_so_and_is_undone`, beside it, waits for the drain to give up.
+**Test.** `test_a_drain_with_no_room_is_undone_once_its_command_has_gone`, in `tests/membership/test_waits.py`, failed before. `test_a_drain_with_no_room_says_so_and_is_undone`, beside it, waits for the drain to give up.

@@ -11,4 +11,4 @@ The ready line is as it was. During the cut there are two voters, which survive 
 
 **Cost.** The voters go on dialling a spare that can't be dialled, for as long as a vote is free.
 
-**Test.** `test_three_hosts_survive_a_death_after_a_restart_during_a_short_cut`, in `tests/faults/test_stopped_logs.py`. `a_host_that_failed_its_trial_in_a_cut_votes_as_soon_as_that_heals`, in `crates/control/tests/log`, also has the lead that two cuts shrink five voters to three.
+**Test.** `test_three_hosts_survive_a_death_after_a_restart_during_a_short_cut`, in `tests/membership/test_log.py`. `a_host_that_failed_its_trial_in_a_cut_votes_as_soon_as_that_heals`, in `crates/control/tests/log`, also has the lead that two cuts shrink five voters to three.

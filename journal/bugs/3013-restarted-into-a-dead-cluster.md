@@ -9,4 +9,4 @@
 **Fix.** A node is *free* if its table has never named it, and for 1.5 s it has had no leader and heard from no node that was named. `init` takes a free node for one with no cluster, and a free node follows a later cluster that has a leader.
 It forgets nothing until then, so a survivor that returns finds it as before. And a leader that is stopping carries out no join, which would leave a member with no vote.
 
-**Test.** `test_nodes_that_restart_together_carry_on_or_can_be_founded_anew`, in `tests/faults/test_stopped_logs.py`, and its namesake in `crates/control/tests/log`. `nodes_that_only_copied_the_table_of_an_ended_cluster_can_found_another` there has the order that shows it.
+**Test.** `test_nodes_that_restart_together_carry_on_or_can_be_founded_anew`, in `tests/membership/test_log.py`, and its namesake in `crates/control/tests/log`. `nodes_that_only_copied_the_table_of_an_ended_cluster_can_found_another` there has the order that shows it.

@@ -11,4 +11,4 @@ In 400 simulated clusters, five voters became three after 2.3 to 3.3 s before, a
 
 **Cost.** A live voter that is silent for the first half second after an election is replaced, and gets a vote again later.
 
-**Test.** `test_five_hosts_survive_two_deaths_and_a_third_3_s_later`, in `tests/faults/test_stopped_logs.py`, and `five_hosts_survive_two_deaths_and_a_third_three_seconds_later` in `crates/control/tests/log`.
+**Test.** `test_five_hosts_survive_two_deaths_and_a_third_3_s_later`, in `tests/membership/test_log.py`, and `five_hosts_survive_two_deaths_and_a_third_three_seconds_later` in `crates/control/tests/log`.

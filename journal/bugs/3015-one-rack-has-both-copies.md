@@ -8,4 +8,4 @@
 
 **Fix.** `status` has `bytes_in_one_rack`, and a line for it. `top` and the page don't show it.
 
-**Test.** `test_status_says_when_one_rack_has_both_copies`, in `tests/operations/test_placing_backups.py`, failed before. If the repair goes elsewhere, it says that the bug was not reached.
+**Test.** `test_status_says_when_one_rack_has_both_copies`, in `tests/keeping/test_backups.py`, failed before. If the repair goes elsewhere, it says that the bug was not reached.

@@ -8,4 +8,4 @@
 
 **Fix.** A save removes only what it descends from. See [A save's lineage](../superseded/lineage-of-saves.md).
 
-**Test.** `test_a_save_removes_none_that_its_cluster_never_loaded`, in `tests/api/test_lineage_of_saves.py`.
+**Test.** `test_a_save_removes_none_that_its_cluster_never_loaded`, in `tests/saves/test_lineage.py`.

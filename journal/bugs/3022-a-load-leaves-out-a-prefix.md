@@ -8,4 +8,4 @@
 
 **Fix.** It takes each name from its newest save. See [A save's lineage](../superseded/lineage-of-saves.md). Version 1 does not say what its prefix was, so of two such saves the older is still left out. That is now said, and it is never removed.
 
-**Test.** `test_a_load_takes_every_prefix_that_was_saved`, in `tests/api/test_lineage_of_saves.py`.
+**Test.** `test_a_load_takes_every_prefix_that_was_saved`, in `tests/saves/test_lineage.py`.

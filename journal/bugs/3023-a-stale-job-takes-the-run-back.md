@@ -8,4 +8,4 @@
 
 **Fix.** The cluster remembers which saves it has seen. If another has saved its names since, the save is kept as `aside-N` and raises. See [A save's lineage](../superseded/lineage-of-saves.md).
 
-**Test.** `test_a_cluster_that_was_overtaken_saves_beside_its_successor`, in `tests/api/test_lineage_of_saves.py`.
+**Test.** `test_a_cluster_that_was_overtaken_saves_beside_its_successor`, in `tests/saves/test_lineage.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The grandparent goes before the write. The check compares the free room with the save that was loaded, and writes 8 KiB. It can't know the size of a first save, or how near a quota is.
 
-**Test.** `test_room_for_two_saves_is_enough_and_less_fails_at_the_start`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_room_for_two_saves_is_enough_and_less_fails_at_the_start`, in `tests/saves/test_checkpoints.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It waits while the holder's files grow, and goes ahead once they have stood still for 60 s. See [A job's last save](../decisions/last-saves.md).
 
-**Test.** `test_the_last_save_waits_for_the_lock_unless_its_holder_stands_still`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_the_last_save_waits_for_the_lock_unless_its_holder_stands_still`, in `tests/saves/test_checkpoints.py`.

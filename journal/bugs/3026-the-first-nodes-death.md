@@ -8,4 +8,4 @@
 
 **Fix.** It tries each live node. Across hosts it orders that node's supervisor to run the save, which `test_any_host_that_can_makes_the_last_save` shows under Slurm.
 
-**Test.** `test_the_last_save_goes_through_another_node_if_the_first_has_died`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_the_last_save_goes_through_another_node_if_the_first_has_died`, in `tests/saves/test_checkpoints.py`.

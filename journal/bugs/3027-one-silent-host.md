@@ -10,4 +10,4 @@
 
 That wait breaks no promise. [Promise 1](../../docs/reference/promises.md) has always said that ticket calls wait for a silent keeper in a cluster of two, and reading a name is one. The call ends with an error, nothing is confirmed, and the names and the earlier save stay.
 
-**Test.** `test_the_last_save_does_without_a_silent_host_that_none_can_replace`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_the_last_save_does_without_a_silent_host_that_none_can_replace`, in `tests/saves/test_checkpoints.py`.

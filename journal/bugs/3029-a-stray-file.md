@@ -8,4 +8,4 @@
 
 **Fix.** The last save passes over any. Other saves, and a job's start, pass over hidden files in a directory that has had a save.
 
-**Test.** `test_stray_files_do_not_fail_the_last_save_nor_hidden_ones_the_next_job`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_stray_files_do_not_fail_the_last_save_nor_hidden_ones_the_next_job`, in `tests/saves/test_checkpoints.py`.

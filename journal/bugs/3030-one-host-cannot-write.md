@@ -8,4 +8,4 @@
 
 **Fix.** That scribe is dismissed, and its share is dealt again. Only the last one's error fails the save.
 
-**Test.** `test_any_host_that_can_makes_the_last_save`, in `tests/operations/slurm_jobs.py`.
+**Test.** `test_any_host_that_can_makes_the_last_save`, in `tests/launching/slurm_jobs.py`.

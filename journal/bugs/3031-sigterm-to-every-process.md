@@ -8,4 +8,4 @@
 
 **Fix.** Under `--checkpoint` they run with it blocked. [A job's last save](../decisions/last-saves.md) has an attempt that proved needless. Nodes that `mpirun` started still end: see [3289](3289-mpirun-ends-the-nodes.md).
 
-**Test.** `test_the_nodes_outlive_a_sigterm_to_every_process_until_they_are_saved`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_the_nodes_outlive_a_sigterm_to_every_process_until_they_are_saved`, in `tests/saves/test_checkpoints.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That is done at the start. It is resolved as far as its last `..` and no further, since a link may lead elsewhere on each host.
 
-**Test.** `test_the_last_save_needs_no_working_directory`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_the_last_save_needs_no_working_directory`, in `tests/saves/test_checkpoints.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only those who can write to the directory can open the lock, and an older one is narrowed. A reader can still lock a manifest, as a load does, which keeps that save from being removed. On a disk with room for two, that still lost the last save. So once a checkpoint has failed to write, it removes its grandparents whoever has them locked, and tries again.
 
-**Test.** `test_whoever_can_only_read_the_directory_cannot_open_its_lock`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_whoever_can_only_read_the_directory_cannot_open_its_lock`, in `tests/saves/test_checkpoints.py`.

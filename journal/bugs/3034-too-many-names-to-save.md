@@ -10,4 +10,4 @@
 
 The refusal of a plain `load` or `save` breaks no promise. Their limit of 50,000 names is stated, they change nothing, and `run --checkpoint` opens the save. To load it in steps would break "all names or none".
 
-**Test.** `test_the_next_job_has_every_name_that_was_confirmed`, in `tests/api/test_many_names.py`.
+**Test.** `test_the_next_job_has_every_name_that_was_confirmed`, in `tests/names/test_published.py`.

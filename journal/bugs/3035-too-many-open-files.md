@@ -8,4 +8,4 @@
 
 **Fix.** Together they keep to half of the limit.
 
-**Test.** `test_many_small_values_are_saved_and_loaded_with_few_open_files`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_many_small_values_are_saved_and_loaded_with_few_open_files`, in `tests/saves/test_checkpoints.py`.

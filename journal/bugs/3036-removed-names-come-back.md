@@ -8,4 +8,4 @@
 
 **Fix.** An empty save is made if the job descends from one that has names. That one stays.
 
-**Test.** `test_removed_names_stay_removed_and_the_last_save_that_had_any_is_kept`, in `tests/operations/test_checkpoints.py`.
+**Test.** `test_removed_names_stay_removed_and_the_last_save_that_had_any_is_kept`, in `tests/saves/test_checkpoints.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Scribes report progress. One that has none for 30 s loses its share to one that has finished, in a load too. With a hung FUSE mount on one host of three, a load gave every value after 30 s. See [A job's last save](../decisions/last-saves.md).
 
-**Test.** `test_another_host_takes_the_share_of_one_that_hangs`, in `tests/faults/test_saves_under_faults.py`.
+**Test.** `test_another_host_takes_the_share_of_one_that_hangs`, in `tests/saves/test_saves_under_faults.py`.

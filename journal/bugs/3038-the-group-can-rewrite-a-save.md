@@ -10,4 +10,4 @@
 
 That breaks no promise. The earlier release promised no mode, and the manual says that a save is not authenticated, and that whoever can write to a directory above it can replace it. The changelog gives the `chmod` for old saves.
 
-**Test.** `test_only_its_owner_can_change_a_save_whatever_the_umask`, in `tests/operations/test_last_saves.py`.
+**Test.** `test_only_its_owner_can_change_a_save_whatever_the_umask`, in `tests/saves/test_checkpoints.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A host whose put raises `StoreFull` gives the rest of its share to the others. It first waits 20 s for room, as any put does. At first the share often went to the next full host, and one load took 60 s. With the stores weighed before it was dealt again, most took 20 s. So a load of over a quarter of the stores is now dealt in rounds, each by what the stores then hold. Each round costs a `status`. The test went from 120 s to 20 s.
 
-**Test.** `test_a_save_of_stores_that_are_84_percent_full_is_loaded`, in `tests/operations/test_loads_and_room.py`. Where the backups fall varies, so it loads into five clusters.
+**Test.** `test_a_save_of_stores_that_are_84_percent_full_is_loaded`, in `tests/saves/test_saves.py`. Where the backups fall varies, so it loads into five clusters.

@@ -8,4 +8,4 @@
 
 **Fix.** Each name's object is dealt out as a value is, and a scribe reads it from `names.bin` and puts it.
 
-**Test.** `test_names_whose_objects_outgrow_one_host_are_loaded`, in `tests/operations/test_loads_and_room.py`.
+**Test.** `test_names_whose_objects_outgrow_one_host_are_loaded`, in `tests/saves/test_saves.py`.

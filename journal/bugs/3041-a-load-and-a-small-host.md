@@ -8,4 +8,4 @@
 
 **Fix.** A value is dealt only to a host whose store is as large as it, if there is one.
 
-**Test.** `test_a_load_gives_no_value_to_a_host_that_is_too_small_for_it`, in `tests/operations/test_loads_and_room.py`.
+**Test.** `test_a_load_gives_no_value_to_a_host_that_is_too_small_for_it`, in `tests/saves/test_saves.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A scribe that fails with `NotSaved` is dismissed, and its share is dealt again.
 
-**Test.** `test_a_load_survives_the_drain_of_another_host`, in `tests/operations/test_loads_and_room.py`.
+**Test.** `test_a_load_survives_the_drain_of_another_host`, in `tests/saves/test_saves.py`.

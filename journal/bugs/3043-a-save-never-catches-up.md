@@ -8,4 +8,4 @@
 
 **Fix.** A save first holds every object, and all that it lists, for which it fetches only the object's first 4 KiB. It fetches the rest once all are held.
 
-**Test.** `test_a_save_ends_though_the_names_change_faster_than_it_reads_them`, in `tests/operations/test_loads_and_room.py`.
+**Test.** `test_a_save_ends_though_the_names_change_faster_than_it_reads_them`, in `tests/saves/test_saves.py`.

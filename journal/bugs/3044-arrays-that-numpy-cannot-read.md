@@ -8,4 +8,4 @@
 
 **Fix.** An array of a subclass that has no state is laid out as its elements and then a pickle of its class, so a header makes it a `.npy` file. Fields' names are written as plain text. An array of objects, or of a class that pickles more, such as a unit, is still a pickle: its elements alone would not be its value. That is [bug 3866](3866-an-array-of-objects-is-no-npy-file.md).
 
-**Test.** `test_numpy_reads_a_saved_array_of_an_unusual_kind`, in `tests/api/test_saved_npy_files.py`.
+**Test.** `test_numpy_reads_a_saved_array_of_an_unusual_kind`, in `tests/saves/test_saves.py`.

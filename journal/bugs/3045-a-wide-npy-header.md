@@ -8,4 +8,4 @@
 
 **Fix.** A header that is too long for version 1.0 is written in version 2.0, and `offset` in the manifest may pass 65,535.
 
-**Test.** `test_numpy_reads_the_4000_fields_of_a_saved_array`, in `tests/api/test_saved_npy_files.py`.
+**Test.** `test_numpy_reads_the_4000_fields_of_a_saved_array`, in `tests/saves/test_saves.py`.

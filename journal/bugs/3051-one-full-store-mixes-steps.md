@@ -8,4 +8,4 @@
 
 **Fix.** A failed run ends the team on every rank. A rank that had all its parts may still finish that run, and raises in the next. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_one_full_store_ends_the_team_and_no_retry_mixes_steps` in `tests/api/test_teams_ending.py`. It fails on cf8c3f30.
+**Test.** `test_one_full_store_ends_the_team_and_no_retry_mixes_steps` in `tests/arrays/test_teams_ending.py`. It fails on cf8c3f30.

@@ -8,4 +8,4 @@
 
 **Fix.** The call keeps its put, and a repeat is compared by a checksum, so it needs no room. If a repeat's tile can't be made into an array, by an error that may not recur, the team ends. My first version put the tile once but took any arguments as the repeat of a call that had failed; reading it again showed that this could swallow a step too. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_repeated_put_global_needs_no_more_room[a full store]` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_repeated_put_global_needs_no_more_room[a full store]` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

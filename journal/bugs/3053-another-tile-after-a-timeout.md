@@ -8,4 +8,4 @@
 
 **Fix.** The put is made in Rust, inside the call, which is entered first. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_put_global_that_timed_out_in_its_put_takes_no_other_tile` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_put_global_that_timed_out_in_its_put_takes_no_other_tile` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

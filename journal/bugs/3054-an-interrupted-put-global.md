@@ -8,4 +8,4 @@
 
 **Fix.** The put now waits in Rust, which knows an interruption from a failure. A handler can still raise while Python converts the arguments. That is known from the traceback, by a frame that is an installed handler's or that was given the frame which it interrupted. A handler written in C that raises an ordinary `Exception` there is still taken for a wrong argument. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_handlers_exception_leaves_a_put_global_to_be_repeated` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_handlers_exception_leaves_a_put_global_to_be_repeated` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

@@ -8,4 +8,4 @@
 
 **Fix.** A call is over only when its result is read, which is the last thing before the return, just after a look for signals. That holds for an error too. For a signal after the return, the program can give `step=`. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_call_that_ends_with_a_signal_pending_is_not_made_twice` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_call_that_ends_with_a_signal_pending_is_not_made_twice` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

@@ -8,4 +8,4 @@
 
 **Fix.** Every argument is checked inside the call. Rank 0 now decides every `put_global` and passes the tiles to the root, so ranks that give different roots are refused too, where they used to wait for each other. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_any_wrong_argument_of_put_global_fails_that_call_on_every_rank` and `test_a_failed_run_reaches_a_rank_that_waits_for_another_in_another_plan` in `tests/api/test_teams_ending.py`. It fails on cf8c3f30.
+**Test.** `test_any_wrong_argument_of_put_global_fails_that_call_on_every_rank` and `test_a_failed_run_reaches_a_rank_that_waits_for_another_in_another_plan` in `tests/arrays/test_teams_ending.py`. It fails on cf8c3f30.

@@ -8,6 +8,6 @@
 
 **Fix.** A rank that passes over a team tells the others at its next team's first call. One that is in the passed team, and has made fewer, ends both, and all begin again from one count. If a rank gives up its first call before another has begun, that looks just like a late rank, which must keep working. Only `step=` tells those apart. Since [bug 4063](4063-a-loop-that-skips-a-call-mixes-steps.md), later teams are refused too. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_spare_team_fails_each_call_on_every_rank` in `tests/api/test_teams_ending.py`. It fails on cf8c3f30.
+**Test.** `test_a_spare_team_fails_each_call_on_every_rank` in `tests/arrays/test_teams_ending.py`. It fails on cf8c3f30.
 
 **What is left.** A spare team can still hang its ranks or mix their steps: bugs 3416, 3417 and 3418. The fix of bug 3361 stays, since that bug gave a wrong answer to a correct program.

@@ -8,4 +8,4 @@
 
 **Fix.** A death ends the team, and each rank that finds out tells all. A waiting rank watches for that, and for the death of any rank that it has yet to hear. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_death_that_one_plan_finds_ends_the_wait_in_another` and `test_a_death_is_found_while_a_rank_waits_for_a_late_one` in `tests/api/test_teams_ending.py`. It fails on cf8c3f30.
+**Test.** `test_a_death_that_one_plan_finds_ends_the_wait_in_another` and `test_a_death_is_found_while_a_rank_waits_for_a_late_one` in `tests/arrays/test_teams_ending.py`. It fails on cf8c3f30.

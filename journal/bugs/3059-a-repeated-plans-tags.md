@@ -8,4 +8,4 @@
 
 **Fix.** Rank 0 keeps its answers, and a plan's tag follows from its team's count and its call's number. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_plan_that_rank_0_hands_out_over_two_tries_is_one_plan` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_plan_that_rank_0_hands_out_over_two_tries_is_one_plan` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

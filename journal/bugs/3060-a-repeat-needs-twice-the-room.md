@@ -8,4 +8,4 @@
 
 **Fix.** A tile is put once, and its rank lets go of it when it has been sent. A repeat is compared by a checksum. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_repeated_put_global_needs_no_more_room[a large tile]` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_repeated_put_global_needs_no_more_room[a large tile]` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

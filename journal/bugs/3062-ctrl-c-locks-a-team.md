@@ -8,4 +8,4 @@
 
 **Fix.** Python has no lock now. The call's state is in Rust, and is given back when its holder is dropped. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_signal_at_any_moment_leaves_a_team_usable` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_signal_at_any_moment_leaves_a_team_usable` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

@@ -8,4 +8,4 @@
 
 **Fix.** Only letters that a `recv` can take count. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_teams_message_does_not_keep_recv_from_waiting_for_a_names_next_holder` in `tests/api/test_teams_ending.py`. It fails on cf8c3f30.
+**Test.** `test_a_teams_message_does_not_keep_recv_from_waiting_for_a_names_next_holder` in `tests/arrays/test_teams_ending.py`. It fails on cf8c3f30.

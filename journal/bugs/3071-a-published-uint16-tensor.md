@@ -8,4 +8,4 @@
 
 **Fix.** Bodies and values pickle an `UntypedStorage` as a typed storage of bytes, which is what PyTorch's own rebuilding expects. Taking a body's tensors apart, as a value's are, was not tried: it would move them off their device, and leave subclasses broken.
 
-**Test.** `test_a_tensor_of_a_newer_dtype_can_be_in_a_body`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_tensor_of_a_newer_dtype_can_be_in_a_body`, in `tests/values/tensors.py`.

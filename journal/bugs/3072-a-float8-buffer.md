@@ -8,4 +8,4 @@
 
 **Fix.** That of bug 3071.
 
-**Test.** `test_a_tensor_of_a_newer_dtype_can_be_more_than_its_elements`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_tensor_of_a_newer_dtype_can_be_more_than_its_elements`, in `tests/values/tensors.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** By [one conversion](../decisions/one-conversion.md), a subclass gives its elements through its own `numpy()`, or is refused. For any other class, an array that NumPy allocated in `from_dlpack` is never used.
 
-**Test.** `test_a_tensor_with_no_memory_of_its_own_gives_its_elements_or_is_refused`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_tensor_with_no_memory_of_its_own_gives_its_elements_or_is_refused`, in `tests/values/tensors.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** By [one conversion](../decisions/one-conversion.md), it is read as a put reads a plain tensor, which resolves the flag.
 
-**Test.** `test_a_negated_view_that_is_more_than_its_elements_keeps_its_sign`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_negated_view_that_is_more_than_its_elements_keeps_its_sign`, in `tests/values/tensors.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a dtype is pickled as its type, byte order and metadata, and a new instance is made. The first try took every dtype numbered from 256 for another package's. That caught NumPy's own `StringDType`, and the test with NumPy 1 failed. An array that was saved before the fix still has the old pickle.
 
-**Test.** `test_bfloat16_in_the_other_byte_order_keeps_its_numbers_and_spoils_no_others`, in `tests/integrations/tensors.py`.
+**Test.** `test_bfloat16_in_the_other_byte_order_keeps_its_numbers_and_spoils_no_others`, in `tests/values/tensors.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The mask is looked for after [one conversion](../decisions/one-conversion.md), which keeps it. A lazy tile whose mask hides nothing is still taken, so that programs that were right keep working.
 
-**Test.** `test_a_tile_is_refused_if_a_mask_inside_it_hides_something`, in `tests/api/test_tiles_and_fill_values.py`.
+**Test.** `test_a_tile_is_refused_if_a_mask_inside_it_hides_something`, in `tests/arrays/test_global_arrays.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `_fill_values.py` converts field by field, and checks each. A root with no tile compares its own once it knows the dtype. An integer that a float would round is now refused too, which some programs must mend by giving a float. A rank that is not the root and has no tile still has no say, since it never learns the dtype and gets no array.
 
-**Test.** `test_a_fill_value_that_does_not_fit_is_refused` and `test_a_root_with_no_tile_must_agree_on_the_fill_value`, in `tests/api/test_tiles_and_fill_values.py`.
+**Test.** `test_a_fill_value_that_does_not_fit_is_refused` and `test_a_root_with_no_tile_must_agree_on_the_fill_value`, in `tests/arrays/test_global_arrays.py`.

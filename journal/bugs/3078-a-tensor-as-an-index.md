@@ -8,4 +8,4 @@
 
 **Fix.** An index with dimensions, or with any library's dtype for masks, raises `BadIndex`.
 
-**Test.** `test_a_tensor_of_one_element_is_a_position_only_where_pytorch_takes_it_for_one`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_tensor_of_one_element_is_a_position_only_where_pytorch_takes_it_for_one`, in `tests/values/tensors.py`.

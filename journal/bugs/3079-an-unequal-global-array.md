@@ -8,4 +8,4 @@
 
 **Fix.** It describes itself as a handle would, and calls the handle's guards.
 
-**Test.** `test_a_global_array_never_passes_for_its_elements` and `test_a_global_array_that_cannot_be_read_is_not_called_unequal`, in `tests/api/test_global_arrays.py`.
+**Test.** `test_a_global_array_never_passes_for_its_elements` and `test_a_global_array_that_cannot_be_read_is_not_called_unequal`, in `tests/arrays/test_global_arrays.py`.

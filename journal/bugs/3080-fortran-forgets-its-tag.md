@@ -9,4 +9,4 @@
 **Fix.** A call that fails keeps the parts of `message` that may be its arguments: the sender and tag of a `recv` that chose by them, the text of a `lookup` by that name, and the root's message in a broadcast. The rest is emptied as before.
 To leave all of `message` was rejected on paper: a loop that drops `message%handles` after every try would drop handles that it had kept.
 
-**Test.** `test_a_recv_that_is_repeated_after_a_timeout_keeps_its_tag`, in `tests/integrations/test_fortran_polling.py`.
+**Test.** `test_a_recv_that_is_repeated_after_a_timeout_keeps_its_tag`, in `tests/languages/test_fortran.py`.

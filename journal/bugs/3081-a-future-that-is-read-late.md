@@ -8,4 +8,4 @@
 
 **Fix.** A put joins an entry that is there, as an arrival does.
 
-**Test.** `test_a_container_that_comes_back_before_its_future_is_read_keeps_its_nest`, in `tests/api/test_put_futures.py`.
+**Test.** `test_a_container_that_comes_back_before_its_future_is_read_keeps_its_nest`, in `tests/puts/test_puts.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A copy of up to 256 KiB for such an array. Stacks and parts were [bug 3723](3723-a-batch-of-pivots-crashes-scipy.md).
 
-**Test.** `test_scipy_solves_with_a_fetched_factorisation`, in `tests/api/test_read_only_pages.py`.
+**Test.** `test_scipy_solves_with_a_fetched_factorisation`, in `tests/fetches/test_fetches.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It uses the cells of `forks.rs`, which nobody waits for. The crate's `clippy.toml` now forbids PyO3's, and that found them in the first send of a class's instance too. See [forks](../decisions/a-child-waits-for-no-thread.md).
 
-**Test.** `test_a_child_that_is_forked_beside_the_first_put_of_an_array_can_put_one`, in `tests/api/test_forks_during_calls.py`.
+**Test.** `test_a_child_that_is_forked_beside_the_first_put_of_an_array_can_put_one`, in `tests/processes/test_forks_and_exits.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A child neither resumes nor cancels a call that its parent had begun. Awaiting one raises `BadHandle`, and dropping one leaves its stack as it is. See [forks](../decisions/a-child-waits-for-no-thread.md).
 
-**Test.** `test_a_child_that_is_forked_between_two_pieces_of_an_awaited_put_can_exit`, in `tests/api/test_forks_during_calls.py`.
+**Test.** `test_a_child_that_is_forked_between_two_pieces_of_an_awaited_put_can_exit`, in `tests/processes/test_forks_and_exits.py`.

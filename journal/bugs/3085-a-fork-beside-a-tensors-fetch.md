@@ -10,4 +10,4 @@
 
 **Cost.** That fork takes as long as the rest of the import.
 
-**Test.** `test_a_child_that_is_forked_beside_the_fetch_of_a_tensor_can_fetch_one`, in `tests/api/test_forks_during_calls.py`.
+**Test.** `test_a_child_that_is_forked_beside_the_fetch_of_a_tensor_can_fetch_one`, in `tests/processes/test_forks_and_exits.py`.

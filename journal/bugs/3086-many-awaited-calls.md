@@ -10,4 +10,4 @@
 
 **Cost.** Up to about 4,000 more used to fit. A process that has used that eighth for other things can still run out.
 
-**Test.** `test_40_000_awaited_calls_each_return_or_raise_unavailable`, in `tests/api/test_many_calls.py`.
+**Test.** `test_40_000_awaited_calls_each_return_or_raise_unavailable`, in `tests/handoffs/test_exchange.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Before it tries again, it looks for a handler's frame in the traceback, as a team's calls did already. That is now in `_signals.py`.
 
-**Test.** `test_a_handlers_runtime_error_in_a_fetch_is_not_taken_for_a_write`, in `tests/api/test_read_only_pages.py`.
+**Test.** `test_a_handlers_runtime_error_in_a_fetch_is_not_taken_for_a_write`, in `tests/fetches/test_fetches.py`.

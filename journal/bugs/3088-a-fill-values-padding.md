@@ -8,4 +8,4 @@
 
 **Fix.** Each field is written into zeros. The padding inside an x86 `longdouble` is cleared too.
 
-**Test.** `test_a_fill_values_padding_is_zero_since_ranks_compare_its_bytes`, in `tests/api/test_tiles_and_fill_values.py`.
+**Test.** `test_a_fill_values_padding_is_zero_since_ranks_compare_its_bytes`, in `tests/arrays/test_global_arrays.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The tensor itself is asked.
 
-**Test.** `test_a_parameter_with_an_attribute_has_a_shape_and_parts`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_parameter_with_an_attribute_has_a_shape_and_parts`, in `tests/values/tensors.py`.

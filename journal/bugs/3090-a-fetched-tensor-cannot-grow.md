@@ -10,6 +10,6 @@
 
 **Still open** for larger tensors. The guide promises that they are not copied, and no way was found to let borrowed memory grow.
 
-**Test.** `test_a_fetched_model_can_resize_its_small_buffers`, in `tests/integrations/tensors.py`. Beside it, `test_a_large_fetched_tensor_can_grow` is expected to fail.
+**Test.** `test_a_fetched_model_can_resize_its_small_buffers`, in `tests/values/tensors.py`. Beside it, `test_a_large_fetched_tensor_can_grow` is expected to fail.
 
 **Given up.** Only a copy can grow, and the guide promises that a large tensor is not copied. It is PyTorch's clear error, and `clone` avoids it.

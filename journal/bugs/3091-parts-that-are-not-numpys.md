@@ -8,4 +8,4 @@
 
 **Fix.** It gives NumPy's, for pickled tensors too. A test had pinned the wrong types, and now asserts the right ones.
 
-**Test.** `test_tensors_are_read_in_parts_and_as_tiles` and `test_the_parts_of_a_pickled_tensor_are_numpys_too`, in `tests/integrations/tensors.py`.
+**Test.** `test_tensors_are_read_in_parts_and_as_tiles` and `test_the_parts_of_a_pickled_tensor_are_numpys_too`, in `tests/values/tensors.py`.

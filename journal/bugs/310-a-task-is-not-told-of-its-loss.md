@@ -10,7 +10,7 @@
 
 **Cost.** A send looks up its task. `send` and `flush` return coroutines, as `put` does, and are no longer coroutine functions.
 
-**Test.** `test_a_task_hears_of_its_loss_once_though_another_flushed_first` in `tests/api/test_flushing.py`.
+**Test.** `test_a_task_hears_of_its_loss_once_though_another_flushed_first` in `tests/messages/test_messages.py`.
 
 **Attacked.** A tester reran the first case, and cancelled flushes whose answers had come. The next flush was told each time. But a signal could take a loss from a flush, which is [bug 358](358-interrupted-flush-forgets-a-loss.md).
 By reading, a task is not told of what a task of its own making sent, if a third has flushed first. The guide promises no more.

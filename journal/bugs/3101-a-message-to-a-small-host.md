@@ -11,4 +11,4 @@ Two other ways were weighed and not built. Failing the `flush` comes too late, s
 
 **Cost.** The wire's format and that between worker and node change. The error moves from `recv` to `send`.
 
-**Test.** `test_a_body_that_its_receivers_store_cannot_take_is_refused_by_send`, in `tests/api/test_waiting_for_room.py`. It replaces two tests that asserted the discarding.
+**Test.** `test_a_body_that_its_receivers_store_cannot_take_is_refused_by_send`, in `tests/puts/test_waiting_for_room.py`. It replaces two tests that asserted the discarding.

@@ -8,4 +8,4 @@
 
 **Fix.** [A spare holds what waits in a queue](../decisions/holding-what-waits-in-a-queue.md). It covers `ProcessPoolExecutor.submit` too, which had the same fault.
 
-**Test.** `tests/integrations/test_queued_handles.py`. It also checks that the handles which are in no queue are freed while that is stalled.
+**Test.** `tests/pools/test_queues.py`. It also checks that the handles which are in no queue are freed while that is stalled.

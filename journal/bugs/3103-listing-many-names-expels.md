@@ -8,4 +8,4 @@
 
 **Fix.** The limit guards a node against its workers, so only the node applies it now. A worker takes any frame that a header can describe, whether an answer, a message or an operator's report. An answer of over 4 GiB becomes `Refused`; no test reaches that.
 
-**Test.** `test_listing_over_64_mib_of_names_does_not_expel_the_caller`, in `tests/api/test_many_names.py`.
+**Test.** `test_listing_over_64_mib_of_names_does_not_expel_the_caller`, in `tests/names/test_published.py`.

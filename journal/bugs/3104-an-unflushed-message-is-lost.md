@@ -23,4 +23,4 @@ To send no datagram with a handle in it should give about the last row. That was
 **Fixed: a receiver that is paused, cut off or full.** This was first given up. Pushing long bodies would not have helped: of 300 short messages of 30 KB to a paused node, 7 outlived their sender's, which is what the sockets held.
 Now such mail also goes to [a deputy](../superseded/deputies.md). What is left is [bug 3895](3895-a-message-that-has-not-left-its-host.md).
 
-**Test.** `test_a_long_message_to_a_paused_host_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`, and the two after it. Without the fix, 2 of the second one's 80 messages arrived.
+**Test.** `test_a_long_message_to_a_paused_host_outlives_its_senders_host`, in `tests/messages/test_delivery_under_faults.py`, and the two after it. Without the fix, 2 of the second one's 80 messages arrived.

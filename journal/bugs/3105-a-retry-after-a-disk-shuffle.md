@@ -8,4 +8,4 @@
 
 **Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): before a batch is written, it gets a ticket that the shuffle's directory owns.
 
-**Test.** `test_a_retry_after_a_disk_shuffle_finds_its_values`, in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_a_retry_after_a_disk_shuffle_finds_its_values`, in `tests/with_dask/test_side_paths.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): the Dask worker and the scheduler hold an exception as they do a result. The exceptions of `run` and `run_on_scheduler` had the same fault.
 
-**Test.** `test_a_failed_future_holds_the_handle_in_its_exception` and the two after it, in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_a_failed_future_holds_the_handle_in_its_exception` and the two after it, in `tests/with_dask/test_side_paths.py`.

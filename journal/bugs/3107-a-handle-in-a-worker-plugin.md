@@ -8,4 +8,4 @@
 
 **Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): `register_plugin` makes a ticket that the plugin owns, until it is replaced or removed. A nanny's plugin gets one too.
 
-**Test.** `test_a_worker_plugin_holds_its_handle_for_the_workers_that_join_later` and the one after it, in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_a_worker_plugin_holds_its_handle_for_the_workers_that_join_later` and the one after it, in `tests/with_dask/test_side_paths.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): the call takes hold of its handles before it returns, and its later pickle is made from those. If that pickle fails, the future raises the reason.
 
-**Test.** `test_the_argument_of_an_actors_call_may_be_dropped_at_once` and the one after it, in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_the_argument_of_an_actors_call_may_be_dropped_at_once` and the one after it, in `tests/with_dask/test_side_paths.py`.

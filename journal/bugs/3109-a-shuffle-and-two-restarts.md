@@ -8,4 +8,4 @@
 
 **Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): the Dask worker makes an open ticket, whose name the scheduler has been told first. That needs no node of the scheduler's, and does not bring bug 1104 back.
 
-**Test.** `test_a_shuffle_survives_restarts_of_nodes_that_keep_none_of_its_values`, in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_a_shuffle_survives_restarts_of_nodes_that_keep_none_of_its_values`, in `tests/with_dask/test_side_paths.py`.

@@ -11,6 +11,6 @@ By reading, a command could also succeed for a host that was in no group just th
 
 **Cost.** None.
 
-**Test.** `test_many_drains_of_each_of_too_many_hosts_all_end` in `tests/operations/test_growing_and_draining.py`. It does not force the race: without the fix, one of its three cases failed.
+**Test.** `test_many_drains_of_each_of_too_many_hosts_all_end` in `tests/leaving/test_drains.py`. It does not force the race: without the fix, one of its three cases failed.
 
 **Attacked.** A tester reran the first case on 12 clusters. On ten more, drains waited behind one whose command was killed, while a host was paused. All ended, each host whose drain succeeded was marked, and killing those hosts lost nothing.

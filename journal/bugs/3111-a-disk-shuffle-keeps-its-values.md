@@ -8,4 +8,4 @@
 
 **Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): the scheduler cancels the tickets once Dask needs the shuffle's directory no more.
 
-**Test.** `test_a_disk_shuffle_frees_the_values_that_nobody_reads` and `test_a_dataframes_disk_shuffle_lets_go_once_its_result_is_made`, in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_a_disk_shuffle_frees_the_values_that_nobody_reads` and `test_a_dataframes_disk_shuffle_lets_go_once_its_result_is_made`, in `tests/with_dask/test_side_paths.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** All the futures for one peer share one native watch, which refers to them weakly. One that has a callback is kept until it is done or cancelled, and `cancel` now works.
 
-**Test.** `test_watches_that_are_cancelled_and_forgotten_do_not_pile_up`, in `tests/api/test_many_calls.py`, and `tests/api/test_many_watches.py`.
+**Test.** `test_watches_that_are_cancelled_and_forgotten_do_not_pile_up`, in `tests/handoffs/test_exchange.py`, and `tests/names/test_workers.py`.

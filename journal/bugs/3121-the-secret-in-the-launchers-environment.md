@@ -13,4 +13,4 @@ A private file was no choice, since hosts need share no folder. A second port fo
 
 **Cost.** The version of that connection rises to 3. A supervisor whose connection breaks after it has joined can't reconnect until the last host has.
 
-**Test.** `tests/operations/test_run_token.py`.
+**Test.** `tests/networks/test_security.py`.

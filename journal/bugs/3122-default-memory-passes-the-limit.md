@@ -12,4 +12,4 @@ We did not lower the default to a third, since programs that fit today would the
 
 **Cost.** A full host on default memory can fetch only a quarter of its limit more. A store whose size is given is unchanged. The node's own books and the programs are not counted, and have the last quarter.
 
-**Test.** `tests/operations/test_default_memory.py`.
+**Test.** `tests/keeping/test_memory.py`.

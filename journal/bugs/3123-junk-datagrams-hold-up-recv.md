@@ -8,4 +8,4 @@
 
 **Fix.** One look at the socket makes at most 256 reads, whatever they bring. Every message also has a copy through the nodes, so nothing depends on the rest.
 
-**Test.** `test_junk_datagrams_do_not_keep_recv_from_a_message_that_waits`, in `tests/faults/test_limits_of_waits.py`. On busy cores the junk may come too slowly to show the bug.
+**Test.** `test_junk_datagrams_do_not_keep_recv_from_a_message_that_waits`, in `tests/membership/test_waits.py`. On busy cores the junk may come too slowly to show the bug.

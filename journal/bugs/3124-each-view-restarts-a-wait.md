@@ -8,4 +8,4 @@
 
 **Fix.** A call that waits for other hosts keeps its first deadline when it is made again in a new view.
 
-**Test.** `test_a_new_view_does_not_restart_the_wait_of_a_load`, in `tests/faults/test_limits_of_waits.py`. In a run where the log knew of the group, the load ends early, and the old code passes too.
+**Test.** `test_a_new_view_does_not_restart_the_wait_of_a_load`, in `tests/membership/test_waits.py`. In a run where the log knew of the group, the load ends early, and the old code passes too.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a put then gets one try, and not 20 s more.
 
-**Test.** `test_a_put_behind_one_that_was_sent_waits_20_s_for_room`, in `tests/faults/test_limits_of_waits.py`.
+**Test.** `test_a_put_behind_one_that_was_sent_waits_20_s_for_room`, in `tests/membership/test_waits.py`.

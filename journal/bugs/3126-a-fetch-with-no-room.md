@@ -11,4 +11,4 @@ The first attempt also counted a fetch that only gives way to a large put on a h
 
 **Cost.** A fetch whose room would have come after 20 s now fails, and must be repeated.
 
-**Test.** `test_a_fetch_with_no_room_on_its_own_host_raises_store_full` and `test_a_fetch_waits_20_s_for_room`, in `tests/faults/test_limits_of_waits.py`.
+**Test.** `test_a_fetch_with_no_room_on_its_own_host_raises_store_full` and `test_a_fetch_waits_20_s_for_room`, in `tests/membership/test_waits.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A host whose backups have half of its store says that it is [laden](../decisions/placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 
-**Test.** `test_even_puts_fit_in_hosts_that_joined_in_turn`, in `tests/operations/test_placing_backups.py`, failed before.
+**Test.** `test_even_puts_fit_in_hosts_that_joined_in_turn`, in `tests/keeping/test_backups.py`, failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** A host whose backups have half of its store says that it is [laden](../decisions/placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 
-**Test.** `test_aimed_puts_leave_room_for_the_consumers_own`, in `tests/operations/test_placing_backups.py`, failed before.
+**Test.** `test_aimed_puts_leave_room_for_the_consumers_own`, in `tests/keeping/test_backups.py`, failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** A large shared mapping is made with no access, unlocked, and only then made readable. That costs two more system calls for each. A call after connecting is [bug 3611](3611-mlockall-after-connecting.md).
 
-**Test.** `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/operations/test_locked_memory.py`, failed before. It kills the worker as soon as the node is over its bound.
+**Test.** `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/handoffs/test_memory_after_faults.py`, failed before. It kills the worker as soon as the node is over its bound.

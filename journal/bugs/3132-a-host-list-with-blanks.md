@@ -8,4 +8,4 @@
 
 **Fix.** Every word of an entry is a host, up to the first that is a count or a setting such as `slots=4`. The option's lines are read as a host file's are.
 
-**Test.** `test_a_host_list_with_blanks_is_read_whole_or_refused`, in `tests/operations/test_unusual_text.py`. It looks at what `mpirun` is asked to start.
+**Test.** `test_a_host_list_with_blanks_is_read_whole_or_refused`, in `tests/launching/test_settings.py`. It looks at what `mpirun` is asked to start.

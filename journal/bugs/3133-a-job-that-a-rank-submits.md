@@ -8,4 +8,4 @@
 
 **Fix.** `run` reads the title of its `slurmstepd`. We first asked `scontrol` for the step that the variables name, which caused bug 3746.
 
-**Test.** `test_a_rank_can_submit_the_next_job`, in `tests/operations/slurm_jobs.py`.
+**Test.** `test_a_rank_can_submit_the_next_job`, in `tests/launching/slurm_jobs.py`.

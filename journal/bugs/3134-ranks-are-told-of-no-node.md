@@ -8,4 +8,4 @@
 
 **Fix.** It sets the three variables. Using all of that function caused bug 3741.
 
-**Test.** `test_ranks_that_are_passed_no_variables_are_told_of_a_local_clusters_node`, in `tests/operations/slurm_jobs.py`.
+**Test.** `test_ranks_that_are_passed_no_variables_are_told_of_a_local_clusters_node`, in `tests/launching/slurm_jobs.py`.

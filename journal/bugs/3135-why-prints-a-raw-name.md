@@ -8,4 +8,4 @@
 
 **Fix.** Every text in a node's answer has its control characters escaped, in the one place where the commands turn an answer into text. `--json` is as it was.
 
-**Test.** `test_why_escapes_a_workers_name`, in `tests/operations/test_unusual_text.py`.
+**Test.** `test_why_escapes_a_workers_name`, in `tests/launching/test_settings.py`.

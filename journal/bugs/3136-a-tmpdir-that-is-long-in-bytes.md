@@ -8,4 +8,4 @@
 
 **Fix.** It counts bytes.
 
-**Test.** `test_a_cluster_starts_though_tmpdir_is_long_only_in_bytes`, in `tests/operations/test_unusual_text.py`.
+**Test.** `test_a_cluster_starts_though_tmpdir_is_long_only_in_bytes`, in `tests/launching/test_settings.py`.

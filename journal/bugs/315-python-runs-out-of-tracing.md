@@ -10,6 +10,6 @@
 
 **Cost.** From then on, Python code in that process runs more slowly. `worker.loads` and messages trace nothing. Other code in the process has about 388,000 turns left to it.
 
-**Test.** `test_a_process_can_load_any_number_of_plain_pickles` in `tests/api/test_interruptions.py`. It takes two minutes, and is skipped before Python 3.13.
+**Test.** `test_a_process_can_load_any_number_of_plain_pickles` in `tests/processes/test_interruptions.py`. It takes two minutes, and is skipped before Python 3.13.
 
 **Attacked.** A tester ran the first case again on Python 3.13.0, where it now passes, and only read what happens after the limit.

@@ -18,7 +18,7 @@ From protocol 4, an unpickler remembers the name of each module that it has look
 And the hook tagged the frame of an overriding `find_class`, such as dill's, which ends at once (bug 523). It now passes over frames of that name.
 The hook stays for all its cost, since it is what keeps these values from being freed early, and nothing else shows an unpickler that is written in C.
 
-**Test.** `test_an_interrupted_pickle_has_not_spent_the_tickets_of_those_inside_it` in `tests/api/test_interruptions.py`. `test_an_unpickler_that_has_ended_does_not_delay_the_loads_of_what_it_feeds` and the two after it guard against late frees.
+**Test.** `test_an_interrupted_pickle_has_not_spent_the_tickets_of_those_inside_it` in `tests/tickets/test_interrupted_loads.py`. `test_an_unpickler_that_has_ended_does_not_delay_the_loads_of_what_it_feeds` and the two after it guard against late frees.
 
 **Given up: an early free.** The hook can't hear of what was looked up before Moorings was imported. So if the outer load itself is what imports it, only `__setstate__` is known, until the next look-up.
 `test_a_pickle_that_imports_moorings_has_not_spent_the_tickets_of_those_inside_it` is expected to fail. By reading, the same goes for an unpickler that is used again from another line, and remembers the function from its last pickle.
@@ -70,7 +70,7 @@ So we tried reading them whatever the code. That passed this case. But before Py
 
 A narrower contract did not end this, so it is in the known issues again. The hook and the tracing above have been removed. An interrupted `pickle.loads` has spent the tickets that it reached, and their values are held for only 3 s more. A passing test still records today's behaviour, and must go with a fix.
 
-`test_a_pickle_can_be_loaded_again_long_after_its_interruption`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
+`test_a_pickle_can_be_loaded_again_long_after_its_interruption`, in `tests/tickets/test_unfinished_tickets.py`, is expected to fail.
 
 **Given up.** Each attempt above still freed values early, or filled the store. What is left to try is to keep a value whose handle is collected while an exception is being raised.
 But `pickle.loads(data)` and `pickle.loads(socket.recv(n))` look the same to a handle. After an interruption the first must keep its value, and the second, whose bytes are gone, would keep it for good. `worker.loads` takes the late side, and says so.

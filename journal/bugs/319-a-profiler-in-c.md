@@ -11,7 +11,7 @@ It put the data back as if it were a trace function, so the thread's next call r
 
 **Cost.** Such a profiler records nothing more until it is enabled again. Python's stable interface has no way to put it back. Version 5 of `line_profiler` takes events.
 
-**Test.** `test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call` and `test_a_damaged_pickle_under_such_a_profiler_spoils_no_later_call` in `tests/api/test_interruptions.py`.
+**Test.** `test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call` and `test_a_damaged_pickle_under_such_a_profiler_spoils_no_later_call` in `tests/tickets/test_interrupted_loads.py`.
 
 **Attacked.** A tester loaded good and damaged pickles under a trace function in C, on Python 3.11, 3.12 and 3.13, and found the case of the damaged ticket.
 

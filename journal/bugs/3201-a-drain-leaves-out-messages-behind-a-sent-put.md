@@ -8,4 +8,4 @@
 
 **Fix.** A drain first waits until no message is behind a put. A stop waited for no mail at all. It now waits for the same, but not for a host that has stopped answering, which would hold up every stop beside a dead host.
 
-**Test.** `test_a_drain_delivers_a_message_behind_a_put_that_waits_for_room`, in `tests/operations/test_draining_sent_puts.py`, for a drain and for a stop.
+**Test.** `test_a_drain_delivers_a_message_behind_a_put_that_waits_for_room`, in `tests/leaving/test_drains.py`, for a drain and for a stop.

@@ -8,4 +8,4 @@
 
 **Fix.** [A call acts on a vacancy only if it has just seen it](../decisions/a-vacancy-is-not-remembered.md). `known_sender` no longer answers for a vacant name.
 
-**Test.** `test_recv_by_name_passes_over_a_dead_holder_once_the_name_is_taken`, in `tests/api/test_names_taken_again.py`.
+**Test.** `test_recv_by_name_passes_over_a_dead_holder_once_the_name_is_taken`, in `tests/names/test_workers.py`.

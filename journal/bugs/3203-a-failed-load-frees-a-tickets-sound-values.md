@@ -8,4 +8,4 @@
 
 **Fix.** A lost value fails a load only if it is the ticket's one handle. In any other ticket it fails its own fetch, as in a message or a plain pickle. A reusable ticket had kept its sound values out of reach in the same way.
 
-**Test.** `test_a_ticket_with_a_lost_value_still_gives_its_sound_one`, in `tests/faults/test_tickets_with_lost_values.py`. A test that asserted the freeing was replaced.
+**Test.** `test_a_ticket_with_a_lost_value_still_gives_its_sound_one`, in `tests/tickets/test_tickets_under_faults.py`. A test that asserted the freeing was replaced.

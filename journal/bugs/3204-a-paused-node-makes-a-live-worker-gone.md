@@ -8,4 +8,4 @@
 
 **Fix.** [A call acts on a vacancy only if it has just seen it](../decisions/a-vacancy-is-not-remembered.md). Both calls look again when their time is up.
 
-**Test.** `test_a_worker_that_starts_while_the_askers_node_is_paused_is_not_gone`, in `tests/faults/test_names_taken_in_a_pause.py`.
+**Test.** `test_a_worker_that_starts_while_the_askers_node_is_paused_is_not_gone`, in `tests/names/test_workers_under_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** [A call acts on a vacancy only if it has just seen it](../decisions/a-vacancy-is-not-remembered.md). A call whose own timeout has not passed asks the node again.
 
-**Test.** `test_watch_waits_for_a_name_for_as_long_as_its_timeout`, in `tests/api/test_long_waits_for_names.py`.
+**Test.** `test_watch_waits_for_a_name_for_as_long_as_its_timeout`, in `tests/names/test_published.py`.

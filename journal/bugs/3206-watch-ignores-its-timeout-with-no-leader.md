@@ -8,4 +8,4 @@
 
 **Fix.** With a `timeout`, each look ends 3 s after it, and `watch` raises `Timeout`. With the default of 0 it waits for the log as before, since that only says not to wait for a taker. Bounding that too would fail every plain `watch` during an election.
 
-**Test.** `test_watch_by_name_keeps_to_its_timeout_with_no_leader`, in `tests/faults/test_watching_with_no_leader.py`.
+**Test.** `test_watch_by_name_keeps_to_its_timeout_with_no_leader`, in `tests/names/test_workers_under_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** [A call acts on a vacancy only if it has just seen it](../decisions/a-vacancy-is-not-remembered.md). `await_match` asks whether the name is in doubt after the look that found its last holder exhausted. That alone passed the script and failed the test, whose backlog is longer than one look. So a call by name also reads all that has come before it says `PeerGone`.
 
-**Test.** `test_a_restarted_workers_result_is_received_by_name_behind_a_backlog`, in `tests/api/test_names_behind_a_backlog.py`.
+**Test.** `test_a_restarted_workers_result_is_received_by_name_behind_a_backlog`, in `tests/names/test_workers.py`.

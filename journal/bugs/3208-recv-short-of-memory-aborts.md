@@ -11,4 +11,4 @@ PyO3's `new_with_writer` was tried for the copy, and aborted too.
 
 **Cost.** A body that never fits raises `MemoryError` in each `recv` that matches it.
 
-**Test.** `test_a_recv_with_no_memory_for_its_body_does_not_abort`, in `tests/api/test_receivers_short_of_memory.py`, for bytes, a text and a pickle.
+**Test.** `test_a_recv_with_no_memory_for_its_body_does_not_abort`, in `tests/messages/test_bodies.py`, for bytes, a text and a pickle.

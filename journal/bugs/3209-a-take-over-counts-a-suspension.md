@@ -8,4 +8,4 @@
 
 **Fix.** It goes by `awake_time`, like the node's other waits.
 
-**Test.** `test_a_take_over_outlasts_a_suspension`, in `tests/faults/test_take_overs_in_a_suspension.py`.
+**Test.** `test_a_take_over_outlasts_a_suspension`, in `tests/names/test_workers_under_faults.py`.

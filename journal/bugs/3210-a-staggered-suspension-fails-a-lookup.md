@@ -8,4 +8,4 @@
 
 **Given up.** Two promises contradict each other here. For those 10 s a node can't tell suspended voters from dead ones, so it can't both end the wait for a leader after 10 s and outlast a stagger of 26. The 10 s stay, since programs time their retries by them. Nothing is lost, and a retry works.
 
-**Test.** `test_a_lookup_outlasts_a_log_that_is_suspended_13_s_before_its_host`, in `tests/faults/test_staggered_suspensions.py`, is expected to fail.
+**Test.** `test_a_lookup_outlasts_a_log_that_is_suspended_13_s_before_its_host`, in `tests/membership/test_suspension.py`, is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** One function of the Rust client, `Terms::ttl_of`, now checks and clamps a `ttl` for every language.
 
-**Test.** `test_an_infinite_ttl_overrides_the_nodes_default` in `tests/integrations/test_endless_ttl_in_c.py`.
+**Test.** `test_an_infinite_ttl_overrides_the_nodes_default` in `tests/languages/test_c.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every variable is loaded. Those that have an index still travel with the dataset.
 
-**Test.** `test_store_takes_the_numbers_of_lazy_coordinates_that_have_an_index` in `tests/integrations/test_xarray_indexes.py`.
+**Test.** `test_store_takes_the_numbers_of_lazy_coordinates_that_have_an_index` in `tests/values/test_xarray.py`.

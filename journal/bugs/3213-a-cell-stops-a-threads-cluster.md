@@ -8,4 +8,4 @@
 
 **Fix.** A cluster belongs to a cell only if that cell's code is on the stack. Asking for the main thread missed asyncio's tasks (bug 3345). Any other lasts until it is closed or collected.
 
-**Test.** `test_a_threads_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/integrations/test_notebook_threads.py`.
+**Test.** `test_a_threads_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/notebooks/test_cells.py`.

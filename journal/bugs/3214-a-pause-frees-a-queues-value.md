@@ -11,4 +11,4 @@ A reusable ticket would have kept the queue moving, but it ends with its produce
 
 **Cost.** The items behind it wait too, and so does the producer's exit, unless it has called `cancel_join_thread`. Keepers that are dead hold it up until they are restarted or said to be dead.
 
-**Test.** `test_an_item_that_is_queued_while_its_keepers_are_paused_can_be_fetched_later`, in `tests/integrations/test_queues_in_a_pause.py`.
+**Test.** `test_an_item_that_is_queued_while_its_keepers_are_paused_can_be_fetched_later`, in `tests/pools/test_queues.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `moorings_connect` looks at the size of one such type, and stops with a message that names the flag. Explicit padding would not do: `-Wpadded` shows that the compiler's own hidden fields are padded too.
 
-**Test.** `test_packed_types_work_or_are_refused` in `tests/integrations/test_fortran_packed_types.py`.
+**Test.** `test_packed_types_work_or_are_refused` in `tests/languages/test_fortran.py`.

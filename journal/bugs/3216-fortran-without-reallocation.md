@@ -8,4 +8,4 @@
 
 **Fix.** `moorings_connect` finds the flag in `compiler_options()`, and stops with a message that names it. A trial assignment came first, but under `-fcheck=bounds` that stopped the program with the compiler's own message.
 
-**Test.** `test_no_reallocation_on_assignment_works_or_is_refused` in `tests/integrations/test_fortran_without_reallocation.py`.
+**Test.** `test_no_reallocation_on_assignment_works_or_is_refused` in `tests/languages/test_fortran.py`.

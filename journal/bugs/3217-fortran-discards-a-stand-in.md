@@ -12,4 +12,4 @@ A list or tuple that is met again is written as a new token, `Again`, with its n
 
 **Cost.** One more token in plain bodies, and so in saves. No older token has changed. Encoding and decoding keep a reference to each list and tuple. That was not timed.
 
-**Test.** `test_fortran_reads_a_handle_that_was_unpickled_during_a_pause` in `tests/integrations/test_stand_ins_for_fortran.py`, and the tests after it.
+**Test.** `test_fortran_reads_a_handle_that_was_unpickled_during_a_pause` in `tests/languages/test_fortran.py`, and the tests after it.

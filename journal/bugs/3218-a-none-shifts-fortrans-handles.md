@@ -8,4 +8,4 @@
 
 **Fix.** `None` is read only as a whole body. Anywhere else it gives `moorings_bad_message`, as the reference says.
 
-**Test.** `test_a_none_does_not_move_later_handles_up` in `tests/integrations/test_absent_fields_for_fortran.py`.
+**Test.** `test_a_none_does_not_move_later_handles_up` in `tests/languages/test_fortran.py`.

@@ -9,4 +9,4 @@
 **Fix.** An empty array's strides decide, as any other's do, and an empty `handle[index]` has its array's strides. Giving that part only its order was not enough, since NumPy then made its strides equal.
 An array that is created empty has no strides that tell, so it is still put in C order.
 
-**Test.** `test_an_empty_part_of_an_array_in_fortran_order_keeps_its_shape` in `tests/integrations/test_empty_parts_for_fortran.py`, and the test after it.
+**Test.** `test_an_empty_part_of_an_array_in_fortran_order_keeps_its_shape` in `tests/languages/test_fortran_arrays.py`, and the test after it.

@@ -10,5 +10,5 @@ so the next takes it, with its old index, for that of its own first round.
 
 **Fix.** The voter numbers the rounds, through all its terms. That was done from a reading of the code, under the number 3281, while the bug was being shown.
 
-**Test.** `test_a_confirmation_from_an_earlier_term_answers_no_read` in `tests/faults/test_reads_across_terms.py`. It tries ten clusters. On busy cores 18 of 30 showed the bug.
+**Test.** `test_a_confirmation_from_an_earlier_term_answers_no_read` in `tests/membership/test_log.py`. It tries ten clusters. On busy cores 18 of 30 showed the bug.
 A test in `crates/control/src/leader.rs` fails if a round's number is used again. Our first, with three hosts and two elections, passed on the old code, so we dropped it: its read came well after the second election.

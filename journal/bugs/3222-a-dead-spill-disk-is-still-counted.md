@@ -10,4 +10,4 @@ while the whole disk fails. A scrub would not help, since the failure has been s
 
 **Fix.** Such a copy is [in doubt](../decisions/scrubbing.md): it is kept, but does not count, and its group moves to another host.
 
-**Test.** `test_the_copies_on_a_dead_disk_are_made_again_elsewhere`, `test_a_bad_disk_that_nobody_reads_is_replaced` and `test_copies_do_not_count_during_an_outage_of_their_disk` in `tests/operations/test_failed_spill_disks.py`.
+**Test.** `test_the_copies_on_a_dead_disk_are_made_again_elsewhere`, `test_a_bad_disk_that_nobody_reads_is_replaced` and `test_copies_do_not_count_during_an_outage_of_their_disk` in `tests/keeping/test_spill_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A file that has failed is given up only if its bytes fit within the capacity, or the disk has passed a trial. Otherwise it stays, [in doubt](../decisions/scrubbing.md), so the fetched bytes can leave memory again.
 
-**Test.** `test_a_host_with_a_dead_disk_fetches_from_the_other_keeper` in `tests/operations/test_failed_spill_disks.py`.
+**Test.** `test_a_host_with_a_dead_disk_fetches_from_the_other_keeper` in `tests/keeping/test_spill_disks.py`.

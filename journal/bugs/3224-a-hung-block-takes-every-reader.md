@@ -9,4 +9,4 @@
 **Fix.** A chunk has at most two reads under way, whoever asks (`crates/spill/src/reads.rs`). Once those have hung, others fail and are tried again. Each read that hangs gets another reader, up to 64.
 `DISK_TURNS` does not grow, so eight or more hung blocks can still stop a disk from serving other hosts.
 
-**Test.** `test_a_hung_block_holds_up_only_its_own_value` in `tests/operations/test_failed_spill_disks.py`.
+**Test.** `test_a_hung_block_holds_up_only_its_own_value` in `tests/keeping/test_spill_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A link that leads nowhere, at the path or above it, is `Refused`.
 
-**Test.** `test_a_link_that_leads_nowhere_does_not_pass_for_having_no_save` in `tests/operations/test_surroundings_of_saves.py`.
+**Test.** `test_a_link_that_leads_nowhere_does_not_pass_for_having_no_save` in `tests/saves/test_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A job's check takes no lock, removes nothing, and writes in a hidden folder. With no locks, a job takes any partial save for one under way, and waits while it grows. The first attempt then waited for ever for an abandoned one, which this test showed. It now goes ahead after 3 s (bug 3379), or 20 s at its start.
 
-**Test.** `test_with_no_locks_a_job_that_starts_spares_a_save_under_way` in `tests/operations/test_surroundings_of_saves.py`.
+**Test.** `test_with_no_locks_a_job_that_starts_spares_a_save_under_way` in `tests/saves/test_disks.py`.

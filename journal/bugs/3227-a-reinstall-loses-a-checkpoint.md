@@ -8,4 +8,4 @@
 
 **Fix.** The launcher and the supervisors open the command as the job starts, and run that descriptor.
 
-**Test.** `test_a_job_is_saved_though_its_command_was_uninstalled` in `tests/operations/test_surroundings_of_saves.py`.
+**Test.** `test_a_job_is_saved_though_its_command_was_uninstalled` in `tests/saves/test_disks.py`.

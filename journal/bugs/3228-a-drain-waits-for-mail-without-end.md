@@ -11,4 +11,4 @@ The second concerns only what was sent during the drain. The copies have then mo
 
 **Cost.** A paused receiver now puts off the copying too. One body that takes over 40 s to cross fails the drain, which can be run again.
 
-**Test.** `test_a_drain_ends_though_a_receivers_host_is_full` in `tests/operations/test_draining_held_up_mail.py`. It takes the limit to be `expel_after` and 15 s more.
+**Test.** `test_a_drain_ends_though_a_receivers_host_is_full` in `tests/leaving/test_drains.py`. It takes the limit to be `expel_after` and 15 s more.

@@ -8,4 +8,4 @@
 
 **Fix.** The command first reads the log, and fails if it finds no leader in 10 s.
 
-**Test.** `test_an_acceptance_that_succeeds_ends_the_doubt` in `tests/faults/test_nodes_behind_the_operator.py`.
+**Test.** `test_an_acceptance_that_succeeds_ends_the_doubt` in `tests/membership/test_recovering_the_log.py`.

@@ -14,7 +14,7 @@ A task that is killed as it submits or scatters handles is a client that is kill
 
 **Cost.** A worker that returns handles waits for the scheduler's node, for up to 10 s if that is silent, and gets one more request afterwards.
 
-**Test.** `test_a_worker_that_dies_as_it_answers_run_leaves_nothing` and `test_an_answer_to_run_that_cannot_be_read_leaves_nothing` in `tests/integrations/test_dask.py`. `test_an_answer_to_run_outlives_its_worker` and `test_an_answer_to_run_outlives_the_schedulers_node` guard against an early free. For bug 564, `test_a_worker_with_a_contact_address_lets_go_of_its_answer_to_run`.
+**Test.** `test_a_worker_that_dies_as_it_answers_run_leaves_nothing` and `test_an_answer_to_run_that_cannot_be_read_leaves_nothing` in `tests/with_dask/test_datasets_and_answers.py`. `test_an_answer_to_run_outlives_its_worker` and `test_an_answer_to_run_outlives_the_schedulers_node` guard against an early free. For bug 564, `test_a_worker_with_a_contact_address_lets_go_of_its_answer_to_run`.
 
 **Attacked.** A tester saw its test, which is the case that first showed it, fail without the fix. With the scheduler's node paused, `run` answered rightly in 5 s, and so did 30 calls across that node's kill and restart; neither left anything. But a worker whose contact address has a host name never let go of its answers, which the fix caused: bug 564.
 

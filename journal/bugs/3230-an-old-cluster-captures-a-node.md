@@ -12,4 +12,4 @@ To stop at any stranger would be simpler, but after one capture the new cluster 
 
 A node that wakes only while the one at the join address is being restarted has met nobody, which was [bug 3862](3862-an-old-node-that-wakes-during-a-restart.md). To bring that host back to an earlier cluster on purpose, give it a member's address in `--join`.
 
-**Test.** `test_a_node_of_an_earlier_cluster_captures_no_restarted_node` in `tests/faults/test_nodes_behind_the_operator.py`, and `a_node_of_an_earlier_cluster_invites_nobody_where_it_has_met_a_later_one` in `crates/control/tests/log`.
+**Test.** `test_a_node_of_an_earlier_cluster_captures_no_restarted_node` in `tests/membership/test_recovering_the_log.py`, and `a_node_of_an_earlier_cluster_invites_nobody_where_it_has_met_a_later_one` in `crates/control/tests/log`.

@@ -9,4 +9,4 @@
 **Fix.** [The rule for queues](../decisions/holding-what-waits-in-a-queue.md) now covers a pool's jobs. A job is a generator over the caller's whole iterable, so the search follows only what the pool has yet to send of it.
 Following all of it would keep every handle that a loop over `imap` drops, until the map ends. The caller's own generator is not followed: what it has yet to yield is still the caller's.
 
-**Test.** `test_an_argument_may_be_dropped_once_a_pool_has_it` and the two after it, in `tests/integrations/test_queued_handles.py`.
+**Test.** `test_an_argument_may_be_dropped_once_a_pool_has_it` and the two after it, in `tests/pools/test_queues.py`.

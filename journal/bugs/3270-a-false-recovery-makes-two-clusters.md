@@ -15,4 +15,4 @@ Once the cut heals there is one cluster again: the others [go back](../supersede
 
 ## How it ended
 
-`recover` now [refuses](../decisions/freezing.md) to leave out hosts that may be running. Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. The argument above still holds for `--force`, so `test_a_forced_recovery_without_hosts_that_run_on_gives_no_older_edition`, in the same file, is expected to fail.
+`recover` now [refuses](../decisions/freezing.md) to leave out hosts that may be running. Its scene is `the_others_run_on_and_change_names`, in `tests/membership/test_recovering_the_log.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. The argument above still holds for `--force`, so `test_a_forced_recovery_without_hosts_that_run_on_gives_no_older_edition`, in the same file, is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A look at every signal's handler, for each body that needs cloudpickle.
 
-**Test.** `test_a_handlers_type_error_during_pickling_reaches_the_program`, in `tests/api/test_late_signals.py`.
+**Test.** `test_a_handlers_type_error_during_pickling_reaches_the_program`, in `tests/processes/test_late_signals.py`.

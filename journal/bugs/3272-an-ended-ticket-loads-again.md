@@ -8,4 +8,4 @@
 
 **Given up.** Such a load gives the right bytes, and the reference allows an ended ticket to give valid handles. To refuse it, every such ticket would need a record on two hosts, and so a backup and a way to leak.
 
-**Test.** `test_a_ticket_of_carried_handles_cannot_be_loaded_once_it_is_cancelled`, in `tests/api/test_unfinished_pickles.py`, is expected to fail. It has only the carried handle.
+**Test.** `test_a_ticket_of_carried_handles_cannot_be_loaded_once_it_is_cancelled`, in `tests/tickets/test_unfinished_tickets.py`, is expected to fail. It has only the carried handle.

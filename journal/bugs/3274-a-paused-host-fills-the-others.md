@@ -11,4 +11,4 @@ The peer is hailed then, so one that is well ends that in a round trip. Waiting 
 A value that is sent again and again counts once. But a sender may now wait for a silent host though it would have kept those values anyway.
 Other hosts' values don't count, which is [bug 3884](3884-handles-forwarded-to-a-paused-host.md).
 
-**Test.** `test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/faults/test_endless_waits.py`.
+**Test.** `test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/membership/test_waits.py`.

@@ -10,6 +10,6 @@
 The reference also says that the log stands still while the arbiter is dead, and programs that rehearse a recovery rely on that, as five of our own tests do.
 Nor can a fetch go on with no leader: to a host, that is the same as being cut off and expelled, after which its handles must fail.
 
-**Test.** `test_a_default_cluster_outlives_its_arbiter`, in `tests/faults/test_endless_waits.py`, is expected to fail.
+**Test.** `test_a_default_cluster_outlives_its_arbiter`, in `tests/membership/test_waits.py`, is expected to fail.
 
-**How it ended.** Fixed: [a launcher replaces its arbiter](../decisions/launchers-replace-their-arbiter.md), and a recovery that every host answers leaves no doubt. That test passes, and `tests/faults/test_dead_arbiters.py` has the rest.
+**How it ended.** Fixed: [a launcher replaces its arbiter](../decisions/launchers-replace-their-arbiter.md), and a recovery that every host answers leaves no doubt. That test passes, and `tests/membership/test_recovering_the_log.py` has the rest.

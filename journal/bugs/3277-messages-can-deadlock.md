@@ -8,4 +8,4 @@
 
 **Given up.** No wait here is known to be endless: a worker is thread-safe, so another thread may receive at any time. To raise would break programs whose receiver is only slow, and to go on would end the promised limit on memory. A `timeout` ends both waits.
 
-**Test.** `test_two_workers_that_only_send_to_each_other_finish_or_raise` and `test_a_recv_by_tag_behind_many_other_messages_finishes_or_raises`, in `tests/faults/test_endless_waits.py`, are expected to fail.
+**Test.** `test_two_workers_that_only_send_to_each_other_finish_or_raise` and `test_a_recv_by_tag_behind_many_other_messages_finishes_or_raises`, in `tests/membership/test_waits.py`, are expected to fail.

@@ -9,4 +9,4 @@
 **Fix.** The kernel lists the user of the visitor's socket. The node's own user and root need no token on loopback, and an ssh tunnel's socket is of the user who logged in. Anyone else needs the token, which those two can read at `/token`.
 Demanding it of everyone would have broken every tunnel. This breaks a scraper that runs as another user, and the changelog says so.
 
-**Test.** `test_another_user_cannot_read_the_page_on_loopback`, in `tests/operations/test_other_users.py`.
+**Test.** `test_another_user_cannot_read_the_page_on_loopback`, in `tests/networks/test_security.py`.

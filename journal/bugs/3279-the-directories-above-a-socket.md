@@ -8,4 +8,4 @@
 
 **Fix.** A node refuses a socket below a directory of its user's that anyone can write to, and that is not sticky. The message gives the `chmod` that mends it. The rest is [bug 3883](3883-shared-directories-above-a-socket.md).
 
-**Test.** `test_a_node_does_not_listen_where_anyone_can_move_its_directory`, in `tests/operations/test_other_users.py`.
+**Test.** `test_a_node_does_not_listen_where_anyone_can_move_its_directory`, in `tests/networks/test_security.py`.

@@ -13,7 +13,7 @@ A keeper too many that is being drained is dropped by the same rule. If the drai
 
 **Cost.** Two more messages, in wire version 31. Meanwhile only the successor pulls those values. An owner with the only copy still can't be drained until that is read, and no keeper is replaced while the owner knows its own copy to be damaged.
 
-**Test.** `test_a_backup_that_lacks_a_value_can_be_drained` in `tests/operations/test_spilling.py`. In `crates/protocol/tests/unreadable.rs`, `a_backup_that_is_drained_is_replaced_by_one_that_lacks_no_more` and the four after it
+**Test.** `test_a_backup_that_lacks_a_value_can_be_drained` in `tests/keeping/test_spill_disks.py`. In `crates/protocol/tests/unreadable.rs`, `a_backup_that_is_drained_is_replaced_by_one_that_lacks_no_more` and the four after it
 also try the race, an undone drain, an absent keeper and a keeper too many.
 
 **Attacked.** A tester made 14 drains of backups that lacked a value, on real nodes with two or three copies: two at once, with a full newcomer, with a newcomer that was killed, with pauses, and with a disk that healed for an instant. Twelve ended, and the other two were refused and undone when their newcomer died. Once the disk had healed, every value was right and had all its copies. Four of the five tests of the protocol fail without the fix; the fifth guards the race.

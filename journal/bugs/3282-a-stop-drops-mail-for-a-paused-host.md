@@ -8,4 +8,4 @@
 
 **Fix.** A stop waits for its mail to every member, until that has it or is expelled. So mail for a host that has just died holds a stop up for about 30 s. If that death has stopped the log, as with two hosts, nobody is expelled: the stop takes 63 s and exits with 1, where it took 3 s and exited with 0.
 
-**Test.** `tests/operations/test_stops_with_paused_receivers.py`.
+**Test.** `tests/leaving/test_stops.py`.

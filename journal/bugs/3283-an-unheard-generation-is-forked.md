@@ -11,4 +11,4 @@ Its successor tells whoever asks from such a generation, and that node's recover
 
 If that file is lost, [bug 3864](3864-an-emptied-folder-lets-a-generation-fork.md) remains.
 
-**Test.** `tests/faults/test_unheard_generations.py`, and `a_restarted_node_recalls_that_it_had_gone_on_without_the_other` in `crates/control/tests/log`, whose judge sees two clusters without the file.
+**Test.** `tests/membership/test_recovering_the_log.py`, and `a_restarted_node_recalls_that_it_had_gone_on_without_the_other` in `crates/control/tests/log`, whose judge sees two clusters without the file.

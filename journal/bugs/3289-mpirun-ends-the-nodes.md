@@ -16,4 +16,4 @@
 
 Other batch systems were not tried. A warned job that ran into a real limit of one minute was tried once, and the next went on from it.
 
-**Test.** `test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved`, and the test after it, in `tests/operations/slurm_jobs.py`.
+**Test.** `test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved`, and the test after it, in `tests/launching/slurm_jobs.py`.

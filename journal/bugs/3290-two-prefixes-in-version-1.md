@@ -10,6 +10,6 @@
 
 Two fixes were then built. Loading both saves passed this test, but by the same rule gives an upgraded run the names that it had removed. Refusing such a directory stopped the first job of an upgraded run whose names change, in `test_an_upgraded_run_keeps_only_two_saves`, and such a directory must carry on.
 
-**Test.** `test_a_load_takes_every_prefix_that_was_saved_in_version_1`, in `tests/api/test_lineage_of_saves.py`, is expected to fail.
+**Test.** `test_a_load_takes_every_prefix_that_was_saved_in_version_1`, in `tests/saves/test_lineage.py`, is expected to fail.
 
 **How it ended.** Such a directory is now [refused](../decisions/saves-in-doubt.md), and `--checkpoint` alone goes on from the newer save. The test is now `test_a_load_leaves_out_no_prefix_that_was_saved_in_version_1`. It expects the refusal, and then both prefixes by their paths.

@@ -8,4 +8,4 @@
 
 **Fix.** In a team's call it raises `Timeout`, until the call has lacked room for 1.5 s. Thirty such runs then passed, with and without spilling. See [keeping teams in step](../decisions/teams-in-step.md).
 
-**Test.** `test_a_short_try_that_finds_no_room_for_a_moment_leaves_the_run_to_be_repeated` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.
+**Test.** `test_a_short_try_that_finds_no_room_for_a_moment_leaves_the_run_to_be_repeated` in `tests/arrays/test_repeated_calls.py`. It fails on cf8c3f30.

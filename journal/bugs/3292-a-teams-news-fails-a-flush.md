@@ -8,4 +8,4 @@
 
 **Fix.** A flush ignores reports about a receiver to which it has nothing to confirm. That alone left the case with no flush since the team's last call, so there no news is sent to a rank that is known to have gone. [Bug 3293](3293-news-crosses-a-ranks-leaving.md) is what remains.
 
-**Test.** That test, which now also flushes after a pause, and `test_a_flush_succeeds_after_letting_go_of_a_team_whose_other_rank_has_left`, both in `tests/api/test_teams_ending.py`.
+**Test.** That test, which now also flushes after a pause, and `test_a_flush_succeeds_after_letting_go_of_a_team_whose_other_rank_has_left`, both in `tests/arrays/test_teams_ending.py`.

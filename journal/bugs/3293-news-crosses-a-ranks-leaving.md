@@ -11,4 +11,4 @@ Counting the reports against the news sent was rejected on paper, since one miss
 
 **Cost.** One more round trip for each such receiver, when a team ends.
 
-**Test.** `test_news_that_crosses_a_ranks_leaving_fails_no_flush` in `tests/api/test_teams_ending.py`. The test after it shows that a real loss is still reported.
+**Test.** `test_news_that_crosses_a_ranks_leaving_fails_no_flush` in `tests/arrays/test_teams_ending.py`. The test after it shows that a real loss is still reported.

@@ -8,4 +8,4 @@
 
 **Fix.** The tensor is cloned as integers, and then given its dtype.
 
-**Test.** `test_a_small_tensor_that_pytorch_cannot_copy_is_fetched`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_small_tensor_that_pytorch_cannot_copy_is_fetched`, in `tests/values/tensors.py`.

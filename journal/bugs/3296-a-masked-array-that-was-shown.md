@@ -8,4 +8,4 @@
 
 **Fix.** A fill value that NumPy would refuse is left out of the pickle. Clearing it on a view failed, since NumPy refuses even to make the view.
 
-**Test.** `test_a_masked_array_whose_default_fill_value_does_not_fit_is_read_back`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_masked_array_whose_default_fill_value_does_not_fit_is_read_back`, in `tests/values/tensors.py`.

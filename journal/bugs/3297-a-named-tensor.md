@@ -8,4 +8,4 @@
 
 **Fix.** The names are traits too, and a part keeps those of its axes. PyTorch's pickle refuses a named tensor, so it could not be left to that.
 
-**Test.** `test_a_named_tensor_and_its_parts_keep_their_names`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_named_tensor_and_its_parts_keep_their_names`, in `tests/values/tensors.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is refused, and the error says to give an empty tile.
 
-**Test.** `test_an_array_with_no_tiles_is_refused_a_dtype_that_it_would_lose`, in `tests/api/test_tiles_and_fill_values.py`.
+**Test.** `test_an_array_with_no_tiles_is_refused_a_dtype_that_it_would_lose`, in `tests/arrays/test_global_arrays.py`.

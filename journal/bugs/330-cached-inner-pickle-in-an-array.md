@@ -10,6 +10,6 @@
 
 **Cost.** One more search, of a message that is pickled twice and has an inner pickle.
 
-**Test.** The cases `CachedInArray` and `CachedInBytearray` of `test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries` in `tests/api/test_nests.py`.
+**Test.** The cases `CachedInArray` and `CachedInBytearray` of `test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries` in `tests/handoffs/test_nests.py`.
 
 **Attacked.** A tester reran the first case, and tried 864 more: 18 wrappings of a cached pickle, beside or inside a lambda or a local class, through both kinds of `send`, `put` and `dumps`. No value was freed. With the second search switched off, 192 failed.

@@ -10,6 +10,6 @@
 
 **Cost.** None that is known.
 
-**Test.** `test_a_handlers_exception_is_not_taken_for_data_that_cannot_be_searched` in `tests/api/test_signals.py`. The comparison was mended from reading, and has no test of this.
+**Test.** `test_a_handlers_exception_is_not_taken_for_data_that_cannot_be_searched` in `tests/processes/test_signals.py`. The comparison was mended from reading, and has no test of this.
 
 **Attacked.** A tester reran the first case, and found two relatives, bugs [357](357-a-handler-that-leaves-no-trace.md) and [359](359-a-signal-changes-a-fill-value.md). The comparison was only read.

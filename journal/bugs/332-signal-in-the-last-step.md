@@ -12,7 +12,7 @@ The pending call now comes after the program's next call, which may wait for lon
 **Cost.** A small `send` takes 1.7 µs and its `recv` 1.5, where they took 0.6 and 0.4 before this and the fix of bug 234. That is the best of 200 rounds, on a busy machine.
 If a message with a class in it is thrown away unread, its values stay until the program's next call has returned.
 
-**Test.** `test_a_signal_after_the_last_look_comes_when_the_program_has_the_result` in `tests/api/test_signals.py`. `test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call` guards against the late free.
+**Test.** `test_a_signal_after_the_last_look_comes_when_the_program_has_the_result` in `tests/processes/test_signals.py`. `test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call` guards against the late free.
 
 **What remains.** The signal is raised at the program's next look, so the program must store the result first.
 
@@ -77,7 +77,7 @@ A tester stopped about 210,000 indirect calls of `send`, `recv`, `recv_many`, `d
 
 A narrower contract did not end this, so it is in the known issues again. The undoing by tracing has been removed, so a signal just after the effect again parts a `recv` from its message. A socket does the same. A passing test still records today's behaviour, and must go with a fix.
 
-`test_a_recv_that_a_signal_stops_as_it_returns_has_taken_nothing`, in `tests/api/test_late_signals.py`, is expected to fail.
+`test_a_recv_that_a_signal_stops_as_it_returns_has_taken_nothing`, in `tests/processes/test_late_signals.py`, is expected to fail.
 
 **Fixed again for direct calls.** `send`, `recv` and `recv_many` are Python functions that make the native call by reading an attribute, so Python looks for no signal until the program has the result. Nothing is traced. Of 2,000 alarms in a loop of `recv` on Python 3.11, 225 lost a message before, and none after.
 `test_a_signal_as_a_direct_call_returns_comes_once_the_program_has_the_result`, in the same file, shows it.

@@ -8,4 +8,4 @@
 
 **Fix.** No sync has more than 64 MiB to wait for, and one counts as progress for up to 30 minutes. A share that is moved has twice as long on its next host, or a slow disk would pass it from host to host. The cost is that a disk which hangs within the launcher's own sync holds up the next try for those 30 minutes.
 
-**Test.** `test_a_last_save_outlasts_a_slow_sync` in `tests/operations/test_saves_to_slow_disks.py`.
+**Test.** `test_a_last_save_outlasts_a_slow_sync` in `tests/saves/test_disks.py`.

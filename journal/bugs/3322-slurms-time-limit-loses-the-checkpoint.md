@@ -8,4 +8,4 @@
 
 **Fix.** The supervisors that `srun` starts block SIGTERM under `--checkpoint`, and their nodes inherit that.
 
-**Test.** `test_a_warned_job_is_saved_when_slurm_ends_it` in `tests/operations/test_time_limits.py`.
+**Test.** `test_a_warned_job_is_saved_when_slurm_ends_it` in `tests/launching/test_slurm_time_limits.py`.

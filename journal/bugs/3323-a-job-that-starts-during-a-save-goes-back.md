@@ -8,4 +8,4 @@
 
 **Fix.** A job waits for a save that is under way before it loads.
 
-**Test.** `test_a_job_that_waits_for_a_save_goes_on_from_it` in `tests/operations/test_jobs_that_start_during_a_save.py`.
+**Test.** `test_a_job_that_waits_for_a_save_goes_on_from_it` in `tests/saves/test_checkpoints.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The cluster remembers a digest of the editions that its job began with. If they are the same at the end, nothing is saved. A job that does publish something is still a rival.
 
-**Test.** `test_a_job_that_changes_nothing_is_no_rival` in `tests/operations/test_jobs_that_only_read.py`.
+**Test.** `test_a_job_that_changes_nothing_is_no_rival` in `tests/saves/test_checkpoints.py`.

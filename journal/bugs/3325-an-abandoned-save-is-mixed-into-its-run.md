@@ -8,4 +8,4 @@
 
 **Fix.** A save supersedes every earlier one of its run, under its prefix.
 
-**Test.** `test_a_save_that_was_passed_over_is_not_mixed_in` in `tests/api/test_going_back_to_a_save.py`.
+**Test.** `test_a_save_that_was_passed_over_is_not_mixed_in` in `tests/saves/test_lineage.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A save counts as loaded only if each name was taken, or was replaced by a descendant. Otherwise the load says so, and the save stays.
 
-**Test.** `test_a_save_stays_if_another_run_hid_some_of_its_names` in `tests/api/test_saves_loaded_in_part.py`.
+**Test.** `test_a_save_stays_if_another_run_hid_some_of_its_names` in `tests/saves/test_prefixes.py`.

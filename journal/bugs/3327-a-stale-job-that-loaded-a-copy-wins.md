@@ -8,4 +8,4 @@
 
 **Fix.** The first fix took every save of the cluster's run for a rival, and so refused a run's own archive (bug 3376). The second asked for an ancestor in the rival's manifest, which listed only those that were still there, so the stale job won after two saves. Now a manifest lists them all, and says in which directory it was made. See [A save carries its history](../decisions/histories-of-saves.md).
 
-**Test.** Both tests in `tests/api/test_copied_saves.py`.
+**Test.** Both tests in `tests/saves/test_lineage.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a later save of the empty prefix excuses one that can't be read. Otherwise the load is refused until that one is mended or removed.
 
-**Test.** `test_a_save_of_another_prefix_does_not_excuse_damage` in `tests/api/test_damaged_prefixes.py`.
+**Test.** `test_a_save_of_another_prefix_does_not_excuse_damage` in `tests/saves/test_prefixes.py`.

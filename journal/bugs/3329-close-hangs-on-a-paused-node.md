@@ -8,4 +8,4 @@
 
 **Fix.** The handles are passed on by a thread, for which `close` waits 5 s. After a longer fault the worker leaves once that is done, so the values stay. A plain timeout would have freed them.
 
-**Test.** `test_close_gives_up_on_a_paused_node_though_a_handle_is_queued` in `tests/integrations/test_closing_beside_a_queue.py`.
+**Test.** `test_close_gives_up_on_a_paused_node_though_a_handle_is_queued` in `tests/pools/test_queues.py`.

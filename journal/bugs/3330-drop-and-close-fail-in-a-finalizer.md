@@ -8,4 +8,4 @@
 
 **Fix.** The package imports `_queues`, and the extension finds `sys.modules`, as they are loaded. A drop imports nothing.
 
-**Test.** `test_a_finalizer_can_drop_and_close_at_exit` in `tests/api/test_drops_at_exit.py`.
+**Test.** `test_a_finalizer_can_drop_and_close_at_exit` in `tests/handoffs/test_exchange.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The search opens every subclass of `ndarray`, and single records.
 
-**Test.** `test_a_queue_holds_the_handles_in_a_record_array` in `tests/integrations/test_queued_record_arrays.py`.
+**Test.** `test_a_queue_holds_the_handles_in_a_record_array` in `tests/pools/test_queues.py`.

@@ -10,4 +10,4 @@
 The host that joined later gives way after 0.1 s, and the other after 2 s. All the tries share the 20 s for room. Letting backups pass the bound would have brought bug 3122 back.
 It costs a second copy, and ipc 26. Two puts that can't copy again are [bug 3882](3882-two-puts-that-cannot-give-way.md).
 
-**Test.** `test_two_hosts_on_default_memory_do_not_wait_for_each_other` in `tests/operations/test_puts_on_default_memory.py`.
+**Test.** `test_two_hosts_on_default_memory_do_not_wait_for_each_other` in `tests/keeping/test_memory.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every cluster now keeps its groups to a sixteenth of a store, by twins. [Placing by room](../decisions/placing-by-room.md) has the cost, and what is left.
 
-**Test.** `test_a_stop_spreads_its_values_over_smaller_hosts` in `tests/operations/test_stops_short_of_room.py`.
+**Test.** `test_a_stop_spreads_its_values_over_smaller_hosts` in `tests/leaving/test_stops.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Once no host has room for last copies, [backups give way to them](../decisions/placing-by-room.md).
 
-**Test.** `test_last_copies_get_room_before_backups` in `tests/operations/test_stops_short_of_room.py`.
+**Test.** `test_last_copies_get_room_before_backups` in `tests/leaving/test_stops.py`.

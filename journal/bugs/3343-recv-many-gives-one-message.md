@@ -8,4 +8,4 @@
 
 **Fix.** The rest of a batch is taken by the id of its first message's sender, which that call has just found.
 
-**Test.** `test_recv_many_by_name_gives_all_of_an_exited_workers_messages` in `tests/api/test_batches_of_exited_workers.py`.
+**Test.** `test_recv_many_by_name_gives_all_of_an_exited_workers_messages` in `tests/messages/test_messages.py`.

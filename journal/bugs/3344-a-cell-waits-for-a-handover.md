@@ -8,4 +8,4 @@
 
 **Fix.** Added hosts try for only 2 s, and don't warn, once this process has stopped the cluster that they joined. A cell closes founders first, and then all added hosts together. In turn, four sets took 13 s.
 
-**Test.** `test_added_hosts_do_not_wait_for_a_cluster_that_this_process_has_closed`, in `tests/faults/test_restarts.py`, and `tests/integrations/test_notebook_added_hosts.py`.
+**Test.** `test_added_hosts_do_not_wait_for_a_cluster_that_this_process_has_closed`, in `tests/membership/test_log.py`, and `tests/notebooks/test_cells.py`.

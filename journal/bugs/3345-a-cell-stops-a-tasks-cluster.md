@@ -8,4 +8,4 @@
 
 **Fix.** A cluster is a cell's only if that cell's own code is on the stack. This replaces the test for the main thread, which was the first fix of bug 3213.
 
-**Test.** `test_a_tasks_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/integrations/test_notebook_tasks.py`.
+**Test.** `test_a_tasks_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/notebooks/test_cells.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** One function turns every caller's seconds into a time, and makes an endless one thirty years. It had become no timeout at all, as the `ttl` of bug 3211 had.
 
-**Test.** `test_a_send_with_an_infinite_timeout_waits_for_its_name` in `tests/api/test_endless_waits_for_names.py`.
+**Test.** `test_a_send_with_an_infinite_timeout_waits_for_its_name` in `tests/names/test_published.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A later turn counts too, once it has pulled for over twice as long as any before it. And a stop does not give up while bytes have moved in the last 7 s, for up to ten more minutes.
 
-**Test.** `test_a_stop_waits_for_a_host_that_was_full_at_first` in `tests/operations/test_slow_handovers.py`.
+**Test.** `test_a_stop_waits_for_a_host_that_was_full_at_first` in `tests/leaving/test_stops.py`.

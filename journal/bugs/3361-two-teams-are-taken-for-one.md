@@ -13,4 +13,4 @@ A grace period was rejected on paper, since a rank that is later still would get
 
 **Cost.** A spare that is kept, as every one is in C and Fortran, no longer fails at once and then mends. Its call waits until its timeout, or for good without one, and the ranks must then connect anew. The kept cases of 3057's test demanded the guess that caused this bug, so they now demand that no steps mix. A sound program is still refused if its first team's call times out while one rank has yet to use that team and another has yet to make the second.
 
-**Test.** `test_a_rank_may_make_its_second_team_late` in `tests/api/test_teams_made_late.py`.
+**Test.** `test_a_rank_may_make_its_second_team_late` in `tests/arrays/test_teams_out_of_step.py`.

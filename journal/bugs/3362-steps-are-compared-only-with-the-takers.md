@@ -8,4 +8,4 @@
 
 **Fix.** A rank with no step compares each step that it hears with the first that it heard. A run's rank hears all who give it a part, and rank 0 hears every tile.
 
-**Test.** `test_steps_are_compared_though_the_collector_gives_none` in `tests/api/test_steps_beside_a_collector.py`.
+**Test.** `test_steps_are_compared_though_the_collector_gives_none` in `tests/arrays/test_teams_out_of_step.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A fill value that is NaN always has its sign cleared, on every rank.
 
-**Test.** `test_any_two_nans_agree_as_fill_values` in `tests/api/test_nans_as_fill_values.py`.
+**Test.** `test_any_two_nans_agree_as_fill_values` in `tests/arrays/test_global_arrays.py`.

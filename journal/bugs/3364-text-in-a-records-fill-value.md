@@ -8,4 +8,4 @@
 
 **Fix.** The given text is compared as text of the field's kind.
 
-**Test.** `test_a_records_fill_value_may_give_text_for_a_field_of_bytes` in `tests/api/test_text_in_fill_values.py`.
+**Test.** `test_a_records_fill_value_may_give_text_for_a_field_of_bytes` in `tests/arrays/test_global_arrays.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `store` passes over a coordinate whose index is a transform.
 
-**Test.** `test_store_leaves_a_range_index_as_a_formula` in `tests/integrations/test_xarray_range_indexes.py`.
+**Test.** `test_store_leaves_a_range_index_as_a_formula` in `tests/values/test_xarray.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Masked rows are looked for in any `Sequence` that NumPy does not read whole.
 
-**Test.** `test_a_deque_of_masked_rows_is_refused_as_a_tile` in `tests/api/test_sequences_of_masked_rows.py`.
+**Test.** `test_a_deque_of_masked_rows_is_refused_as_a_tile` in `tests/arrays/test_global_arrays.py`.

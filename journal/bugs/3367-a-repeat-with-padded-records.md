@@ -8,4 +8,4 @@
 
 **Fix.** Python says which bits of an element are padding, and the sum leaves them out, for runs too. Zeroing them would have cost a copy of the tile at every call.
 
-**Test.** `test_a_put_global_of_padded_records_can_be_repeated` in `tests/api/test_repeats_with_padded_tiles.py`.
+**Test.** `test_a_put_global_of_padded_records_can_be_repeated` in `tests/arrays/test_repeated_calls.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `moorings_put_global` and `moorings_plan` take part with that refusal, as for any other wrong argument, so the call fails on every rank.
 
-**Test.** `test_a_null_result_does_not_leave_a_rank_a_step_ahead` in `tests/integrations/test_null_results_in_teams.py`.
+**Test.** `test_a_null_result_does_not_leave_a_rank_a_step_ahead` in `tests/languages/test_c.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The call adds up the time of its tries that found no room. So one that is polled rarely, on a store that stays full, raises `Timeout` for longer before `StoreFull`.
 
-**Test.** `test_two_short_tries_that_find_no_room_do_not_end_the_team` in `tests/api/test_rare_polls_for_room.py`.
+**Test.** `test_two_short_tries_that_find_no_room_do_not_end_the_team` in `tests/puts/test_waiting_for_room.py`.

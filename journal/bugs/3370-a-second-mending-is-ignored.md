@@ -11,4 +11,4 @@ To let the latest arrival win was rejected on paper: a stale message would then 
 
 **Cost.** Two sound copies both stay until the container is dropped. Each use of such a container asks the node once for each rival. A copy that is lost to damage, while its keepers live, is not turned from.
 
-**Test.** `test_a_lookup_gives_the_second_publishers_copy_of_a_lost_value` in `tests/faults/test_containers_mended_twice.py`.
+**Test.** `test_a_lookup_gives_the_second_publishers_copy_of_a_lost_value` in `tests/handoffs/test_nests.py`.

@@ -10,4 +10,4 @@
 
 **Tried, and undone.** Any row or column that slices could have cut from its `base` took that array's order. That caused [bug 3901](3901-a-reshaped-grid-takes-its-tables-order.md), in plainer use. So NumPy's own `x[:2, ::2]` and `x[:0, ::2]` are wrong again, and are now part of [bug 3729](3729-a-part-of-a-reshaped-column-changes-its-order.md).
 
-**Test.** `test_a_strided_part_of_a_column_keeps_c_order` in `tests/integrations/test_strided_columns_for_fortran.py`, and the test after it.
+**Test.** `test_a_strided_part_of_a_column_keeps_c_order` in `tests/languages/test_fortran_arrays.py`, and the test after it.

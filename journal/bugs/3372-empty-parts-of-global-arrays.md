@@ -8,4 +8,4 @@
 
 **Fix.** An empty array that a read makes is given the strides of its order. So is the result of a plan's run.
 
-**Test.** `test_empty_reads_keep_fortran_order` in `tests/integrations/test_empty_reads_for_fortran.py`.
+**Test.** `test_empty_reads_keep_fortran_order` in `tests/languages/test_fortran_arrays.py`.

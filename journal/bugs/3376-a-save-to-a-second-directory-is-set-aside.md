@@ -8,4 +8,4 @@
 
 **Fix.** On a first visit, only a save whose manifest names an ancestor that this cluster loaded is a rival. Being of one run says nothing of which is later, and two directories' numbers can't be compared. That reopens a part of bug 3327, which needs a stale job and removes nothing, while this one took plain use.
 
-**Test.** `test_a_runs_earlier_save_in_another_directory_is_no_rival` in `tests/api/test_saves_to_two_directories.py`.
+**Test.** `test_a_runs_earlier_save_in_another_directory_is_no_rival` in `tests/saves/test_lineage.py`.

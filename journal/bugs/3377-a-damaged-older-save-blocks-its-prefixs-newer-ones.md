@@ -8,4 +8,4 @@
 
 **Fix.** A cluster remembers the path and prefix of each save that it loads, and of each that it makes with a prefix. If it saves that prefix again and can't read the manifest, it supersedes all of that save, and later saves repeat that. The mark does not notice another save that has taken the same path. A cluster that starts afresh has no such mark, so its saves still load only by their paths until the damaged one is removed.
 
-**Test.** `test_a_prefix_that_was_saved_again_is_loaded_despite_its_damaged_parent` in `tests/api/test_saving_a_prefix_after_damage.py`.
+**Test.** `test_a_prefix_that_was_saved_again_is_loaded_despite_its_damaged_parent` in `tests/saves/test_prefixes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A cluster remembers a save that it loaded in part. Its own save supersedes that one under its prefix, but is not its descendant, so it does not remove it (bug 3326).
 
-**Test.** `test_a_name_stays_removed_though_its_save_was_loaded_in_part` in `tests/api/test_names_removed_after_a_mixed_load.py`.
+**Test.** `test_a_name_stays_removed_though_its_save_was_loaded_in_part` in `tests/saves/test_prefixes.py`.

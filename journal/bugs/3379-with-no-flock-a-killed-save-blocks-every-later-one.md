@@ -8,4 +8,4 @@
 
 **Fix.** With no locks, a last save watches a partial one for 3 s, and waits only while it grows. Not waiting at all was considered, but two jobs that end together would then remove each other's tries in turn. They still can if their saves stand still for 3 s. The test now allows the job 30 s, where it allowed 60.
 
-**Test.** `test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one` in `tests/operations/test_killed_saves_without_locks.py`.
+**Test.** `test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one` in `tests/saves/test_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A job never starts while another process has the lock. It waits, and is refused once that has written nothing for 60 s. A disk with no locks can't tell a stalled save from a killed one, so there it still goes ahead after 20 s.
 
-**Test.** `test_a_job_does_not_start_from_the_save_before_one_that_stalls` in `tests/operations/test_jobs_that_start_during_a_stall.py`.
+**Test.** `test_a_job_does_not_start_from_the_save_before_one_that_stalls` in `tests/saves/test_checkpoints.py`.

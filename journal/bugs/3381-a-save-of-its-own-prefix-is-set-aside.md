@@ -8,4 +8,4 @@
 
 **Fix.** A later save of a wider prefix is a rival only if it has some name under this save's prefix. So a stale save of a prefix is accepted if its successor has removed every name under it.
 
-**Test.** `test_a_save_with_no_name_in_common_is_no_rival` in `tests/api/test_a_prefix_beside_a_running_model.py`.
+**Test.** `test_a_save_with_no_name_in_common_is_no_rival` in `tests/saves/test_prefixes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That thread first shuts the worker, which is then closed for every other thread. It keeps its handles, and so its name, until the node has let them be passed on.
 
-**Test.** `test_a_worker_is_closed_once_close_has_returned` in `tests/integrations/test_workers_closed_beside_a_queue.py`.
+**Test.** `test_a_worker_is_closed_once_close_has_returned` in `tests/pools/test_queues.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each message that arrives is progress. So are the bytes of one long message, for up to ten minutes, once no copies are left to hand over. `test_a_stop_sees_the_bytes_of_one_long_message` shows that.
 
-**Test.** `test_a_stop_waits_while_its_mail_is_being_taken` in `tests/operations/test_progress_of_handovers.py`. A long body now [goes ahead of its message](../decisions/safe-mail.md#long-bodies), so a stop no longer watches its bytes.
+**Test.** `test_a_stop_waits_while_its_mail_is_being_taken` in `tests/leaving/test_stops.py`. A long body now [goes ahead of its message](../decisions/safe-mail.md#long-bodies), so a stop no longer watches its bytes.

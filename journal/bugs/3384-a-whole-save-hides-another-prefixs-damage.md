@@ -8,4 +8,4 @@
 
 **Fix.** A save has an outline beside its manifest, so a load knows that it needs the damaged one, and is refused. No save excuses another by its prefix alone any more. See [A save carries its history](../decisions/histories-of-saves.md).
 
-**Test.** `test_a_whole_save_does_not_excuse_damage_to_another_runs_prefix` in `tests/api/test_whole_saves_beside_damage.py`.
+**Test.** `test_a_whole_save_does_not_excuse_damage_to_another_runs_prefix` in `tests/saves/test_prefixes.py`.

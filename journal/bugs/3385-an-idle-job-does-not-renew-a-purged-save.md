@@ -8,4 +8,4 @@
 
 **Fix.** The save is left out only if a load would find every file at its full length, and give every name or a rival's. Always saving would bring back bug 3324, which takes no fault. The files are not read again, so damage that keeps their lengths goes unseen.
 
-**Test.** `test_a_job_that_changes_nothing_saves_if_its_save_is_no_longer_whole` in `tests/operations/test_saves_purged_during_a_job.py`.
+**Test.** `test_a_job_that_changes_nothing_saves_if_its_save_is_no_longer_whole` in `tests/saves/test_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Two saves of a run are branches only if the later one's prefix, or one of its names, lies under the earlier one's prefix.
 
-**Test.** `test_a_save_does_not_hide_its_runs_other_prefix` in `tests/api/test_going_back_in_one_prefix.py`.
+**Test.** `test_a_save_does_not_hide_its_runs_other_prefix` in `tests/saves/test_prefixes.py`.

@@ -11,4 +11,4 @@ To ask only whether the founder had an arbiter would miss a cluster that `moorin
 
 A recovery that the added node has not heard of, or that comes after the close began, is still not waited for.
 
-**Test.** `tests/faults/test_clusters_that_outlive_their_founder.py`.
+**Test.** `tests/leaving/test_stopping_voters.py`.

@@ -9,4 +9,4 @@
 **Fix.** The extra time goes only to a turn that began before the 60 s ran out. A full host's turn soon ends, and the next comes too late.
 If a host falls silent in its turn, later turns have another 60 s to begin, or pauses would bring [bug 3347](3347-a-stop-gives-up-while-it-advances.md) back. So a hopeless stop takes 60 s, the rest of one turn, and 7 s.
 
-**Test.** `tests/operations/test_hopeless_stops.py`.
+**Test.** `tests/leaving/test_stops.py`.

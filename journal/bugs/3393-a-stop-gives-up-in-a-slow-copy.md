@@ -11,4 +11,4 @@
 **Fix.** A trace of the heir's answers showed the rest. A repair spends its first 1.5 s in a bundle, which reported no progress at all, so the first news came after 2.04 s.
 And the test's cut to 2 s of patience applied to time that had already passed. Now the first attempt is back, a bundle reports its bytes, and a shorter patience counts from when it is given.
 
-**Test.** `tests/operations/test_progress_of_handovers.py`. It shortens the stop's patience, and so needs no pause.
+**Test.** `tests/leaving/test_stops.py`. It shortens the stop's patience, and so needs no pause.

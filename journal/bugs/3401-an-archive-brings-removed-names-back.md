@@ -8,4 +8,4 @@
 
 **Fix.** A save lists all its ancestors, in whatever directory they were, so the archive's earlier save is known for one and is replaced. See [A save carries its history](../decisions/histories-of-saves.md).
 
-**Test.** `test_an_archive_does_not_bring_back_a_removed_name` in `tests/api/test_names_removed_before_archiving.py`.
+**Test.** `test_an_archive_does_not_bring_back_a_removed_name` in `tests/saves/test_prefixes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A save lists the names that its ancestors had, so the successor is known to have had `todo/day-11`, and the stale save is set aside. See [A save carries its history](../decisions/histories-of-saves.md).
 
-**Test.** `test_a_stale_save_does_not_refill_an_emptied_prefix` in `tests/api/test_stale_saves_of_emptied_prefixes.py`.
+**Test.** `test_a_stale_save_does_not_refill_an_emptied_prefix` in `tests/saves/test_prefixes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Before the save is left out, the hosts read every file that a load would need, and compare its checksum. Any failure makes the job save. So a job that changes nothing reads its checkpoint twice. A host may read from its cache, and so miss damage that only the disk has.
 
-**Test.** `test_a_job_that_changes_nothing_saves_if_its_save_is_damaged` in `tests/operations/test_saves_damaged_during_a_job.py`.
+**Test.** `test_a_job_that_changes_nothing_saves_if_its_save_is_damaged` in `tests/saves/test_disks.py`.

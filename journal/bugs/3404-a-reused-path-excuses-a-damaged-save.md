@@ -8,4 +8,4 @@
 
 **Fix.** A save has an outline beside its manifest, which says what it held. If both are damaged, a cluster knows its own save by the folder's inode and time of birth, and not by its path. See [A save carries its history](../decisions/histories-of-saves.md).
 
-**Test.** `test_a_save_does_not_excuse_another_that_took_its_parents_path` in `tests/api/test_damage_at_a_reused_path.py`.
+**Test.** `test_a_save_does_not_excuse_another_that_took_its_parents_path` in `tests/saves/test_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Runs are gone. Both saves list the one that they loaded among their ancestors, and `air/day-10` among their past names, so they clash. See [A save carries its history](../decisions/histories-of-saves.md).
 
-**Test.** `test_two_branches_of_a_save_loaded_in_part_are_not_mixed` in `tests/api/test_branches_after_a_mixed_load.py`.
+**Test.** `test_two_branches_of_a_save_loaded_in_part_are_not_mixed` in `tests/saves/test_prefixes.py`.

@@ -15,7 +15,7 @@ Two more fixes were built:
 - **Refuse the job** while a silent partial save is there. That passed this bug's test, but no job started after a killed save: `test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one` failed. A kill at the time limit is an ordinary end.
 - **Remove the partial save,** so that its writer can only fail. With a last save really suspended, the second job still began afresh. The first tried again and was saved, and the second was set aside, just as now.
 
-**Test.** `test_with_no_locks_a_job_waits_for_a_save_that_stalls_but_lives` in `tests/operations/test_stalled_saves_without_locks.py`, and `test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save` for what is open.
+**Test.** `test_with_no_locks_a_job_waits_for_a_save_that_stalls_but_lives` in `tests/saves/test_disks.py`, and `test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save` for what is open.
 
 **How it ended.** The save [listens on a port](../decisions/saves-in-doubt.md#the-port-in-the-locks-file), which tells a suspended process from a killed one. The old test only renamed a finished save, with no process behind it, which is just what a kill leaves. It now suspends a real save, and then expects the job to be refused. The next one starts from that save if it was resumed, and without it if it was killed.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A cluster has ended if this process has stopped its founder, and most of the voters that an added node names were the founder's. An arbiter is one case of that.
 
-**Test.** `test_added_hosts_close_soon_once_all_voters_are_closed` in `tests/operations/test_closing_after_all_voters.py`.
+**Test.** `test_added_hosts_close_soon_once_all_voters_are_closed` in `tests/leaving/test_stopping_voters.py`.

@@ -10,6 +10,6 @@ cf8c3f30 waits too, and then mixes steps. The fix of bug 3057 had mended this, a
 
 **Given up.** Until the rank lets go of its spare, every rank has done just what those of the correct program of bug 3361 do, whose late thread may come at any time. [A team's identity](../superseded/team-identity.md) has the argument. No steps are mixed, and a later team's `Timeout` names the cause.
 
-**Test.** `test_a_kept_spare_team_is_refused_on_every_rank` in `tests/api/test_kept_spare_teams.py`, an expected failure. It used to demand that the next teams work too. `test_a_spare_team_that_is_kept_never_mixes_steps` demands that they fail, and is right: to make them work is the guess that caused bug 3361.
+**Test.** `test_a_kept_spare_team_is_refused_on_every_rank` in `tests/arrays/test_teams_ending.py`, an expected failure. It used to demand that the next teams work too. `test_a_spare_team_that_is_kept_never_mixes_steps` demands that they fail, and is right: to make them work is the guess that caused bug 3361.
 
 **How it ended.** Fixed by [the local rule](../decisions/naming-teams.md). The rank with the spare waits 5 s for a thread to use it, and then has it and all later teams of that name refused on every rank. The twin, a thread that is over 5 s late, is refused too, unless its teams have names. The test has lost its mark, and now waits out those 5 s.

@@ -10,4 +10,4 @@ cf8c3f30 has it too. The ranks are in the call together, which, by the code, the
 
 **Fix.** A doubt is noted as soon as a call hears of it, and later teams wait until it is settled. See [a team's identity](../superseded/team-identity.md), which has the cost. If the first call had ended before the other rank began its own, that is [bug 3418](3418-a-late-rank-with-a-spare-team-mixes-steps.md).
 
-**Test.** `test_a_kept_spare_team_mixes_no_steps_that_overlap` in `tests/api/test_spare_teams_in_overlapping_steps.py`.
+**Test.** `test_a_kept_spare_team_mixes_no_steps_that_overlap` in `tests/arrays/test_skipped_steps.py`.

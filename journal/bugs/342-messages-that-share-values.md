@@ -18,7 +18,7 @@ A value stays in the store if a worker holds it, has it pinned, fetches it or ha
 **Cost.** Values may be copied twice. What is set aside takes memory outside the store, which can be more than 32 MiB. It was limited only by what the held-back parcels carry, until [bug 941](941-what-is-set-aside-has-no-bound.md) was fixed.
 A message that is within one value of the most that a store can take is now refused even if its last value is here. No format changed.
 
-**Test.** `test_a_later_message_does_not_keep_the_room_that_an_earlier_one_needs` in `tests/api/test_waiting_for_room.py`, and the four after it: two senders, a sender's host that is killed before or after the values are set aside,
+**Test.** `test_a_later_message_does_not_keep_the_room_that_an_earlier_one_needs` in `tests/puts/test_waiting_for_room.py`, and the four after it: two senders, a sender's host that is killed before or after the values are set aside,
 more than 32 MiB of them, and values that a worker has too. All fail without the fix. With its first form, four senders also sent 4,974 messages that shared values to two receivers on a host of 4 MiB, beside puts and pauses, with and without spilling.
 All arrived whole and in order. The simulator and the models check the covering, but never set a value aside.
 

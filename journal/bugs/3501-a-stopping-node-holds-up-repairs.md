@@ -8,4 +8,4 @@
 
 **Fix.** A stopping node tells the owners of its groups so, as its [load](../decisions/placing-by-room.md). They name another newcomer, and their puts prefer other backups.
 
-**Test.** `test_a_repair_goes_round_a_node_that_is_stopping` in `tests/operations/test_repairs_beside_a_stop.py`.
+**Test.** `test_a_repair_goes_round_a_node_that_is_stopping` in `tests/keeping/test_repairs.py`.

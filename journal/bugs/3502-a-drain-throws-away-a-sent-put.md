@@ -8,4 +8,4 @@
 
 **Fix.** The drain first waits for the puts that had been sent when it began, as for [other mail](3228-a-drain-waits-for-mail-without-end.md). Those that are sent later may still raise `NotSaved`, as the manual says.
 
-**Test.** `test_a_drain_lets_a_sent_put_finish` in `tests/operations/test_drains_beside_unsaved_puts.py`.
+**Test.** `test_a_drain_lets_a_sent_put_finish` in `tests/leaving/test_drains.py`.

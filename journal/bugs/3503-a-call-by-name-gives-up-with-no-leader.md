@@ -8,4 +8,4 @@
 
 **Fix.** The client asks again after `Unavailable` too, while the caller's timeout lasts. A `recv` with none asks for as long as it takes, as it waits for a message.
 
-**Test.** `test_calls_by_name_wait_for_a_leader_for_as_long_as_they_may` in `tests/faults/test_calls_by_name_with_no_leader.py`.
+**Test.** `test_calls_by_name_wait_for_a_leader_for_as_long_as_they_may` in `tests/names/test_workers_under_faults.py`.

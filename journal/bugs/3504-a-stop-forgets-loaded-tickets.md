@@ -8,4 +8,4 @@
 
 **Fix.** A stop waits for the ends of tickets as it does for mail, until each owner has confirmed them. It does not wait for a group whose keepers are all absent.
 
-**Test.** `test_a_stop_ends_the_tickets_that_its_workers_have_loaded` in `tests/operations/test_stops_after_loads.py`.
+**Test.** `test_a_stop_ends_the_tickets_that_its_workers_have_loaded` in `tests/leaving/test_stops.py`.

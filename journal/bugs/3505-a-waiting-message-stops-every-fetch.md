@@ -8,4 +8,4 @@
 
 **Fix.** A refused fetch holds up later ones only if the budget would refuse one of any size.
 
-**Test.** `test_a_message_that_waits_for_room_keeps_no_small_fetch_out` in `tests/operations/test_fetches_on_default_memory.py`.
+**Test.** `test_a_message_that_waits_for_room_keeps_no_small_fetch_out` in `tests/keeping/test_memory.py`.

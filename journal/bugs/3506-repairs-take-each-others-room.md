@@ -11,6 +11,6 @@ So `irreplaceable` no longer assumes a good order: it names a host if its other 
 
 **Fix.** A newcomer that stays full [moves other groups away](../superseded/making-way.md), if that makes enough room. What needs two moves in a row is [bug 3881](3881-groups-do-not-change-places.md).
 
-**Test.** `test_a_death_after_groups_have_made_way_loses_nothing`, in `tests/faults/test_room_among_repairs.py`, failed before in both cases. `test_repairs_make_way_for_each_other` has the first scene, which jammed only in some runs.
+**Test.** `test_a_death_after_groups_have_made_way_loses_nothing`, in `tests/keeping/test_repairs.py`, failed before in both cases. `test_repairs_make_way_for_each_other` has the first scene, which jammed only in some runs.
 
 **Since then** the planner has given way to [overdrafts and moves](../decisions/overdrafts-and-moves.md), and the tests still pass.

@@ -8,4 +8,4 @@
 
 **Fix.** `StoreFull` leaves the message to be received again. The exception is a value that is larger than the whole store, whose message would block every later one for good. Only the error's text tells the two apart.
 
-**Test.** `tests/api/test_bodies_that_fetch.py` has both.
+**Test.** `tests/messages/test_bodies.py` has both.

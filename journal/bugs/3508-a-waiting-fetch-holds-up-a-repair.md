@@ -8,4 +8,4 @@
 
 **Fix.** A fetch that has waited 1 s for room is reported like a stuck repair. That has no effect unless an inventory waits for the value.
 
-**Test.** `test_a_repair_goes_round_a_full_host_that_is_fetching_the_value` in `tests/faults/test_repairs_beside_a_fetch.py`.
+**Test.** `test_a_repair_goes_round_a_full_host_that_is_fetching_the_value` in `tests/keeping/test_repairs.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A repair that is larger than the store is reported at once, whatever the disk is doing.
 
-**Test.** `test_a_repair_goes_round_a_spilling_host_that_is_too_small` in `tests/faults/test_repairs_beside_a_small_host.py`.
+**Test.** `test_a_repair_goes_round_a_spilling_host_that_is_too_small` in `tests/keeping/test_repairs.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Two messages, `AskRoom` and `Room`, with each such host, at most every 2 s. Racks still come first, so full hosts of other racks are tried before a roomy one of the owner's.
 
-**Test.** `test_a_repair_finds_the_one_host_with_room_within_10_s` in `tests/faults/test_repairs_among_full_hosts.py`.
+**Test.** `test_a_repair_finds_the_one_host_with_room_within_10_s` in `tests/keeping/test_repairs.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A fetch does not lack room while as many bytes as it wants are on their way for other fetches. It is waiting for other hosts, and has that wait's limit, which allows for those bytes.
 
-**Test.** `test_fetches_wait_their_turn_behind_bytes_that_are_on_their_way`, in `tests/faults/test_limits_of_waits.py`.
+**Test.** `test_fetches_wait_their_turn_behind_bytes_that_are_on_their_way`, in `tests/membership/test_waits.py`.

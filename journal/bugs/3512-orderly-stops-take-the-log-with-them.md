@@ -8,4 +8,4 @@
 
 **Fix.** That of [bug 3564](3564-stopping-nodes-take-their-votes-along.md): the last voter waits while any member that stays may still run.
 
-**Test.** `test_the_last_voter_leaves_its_vote_to_an_heir_that_has_just_woken` in `tests/operations/test_stops_of_the_last_voter.py`.
+**Test.** `test_the_last_voter_leaves_its_vote_to_an_heir_that_has_just_woken` in `tests/leaving/test_stopping_voters.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** `setup` installs everything first, and looks for the node last. If that raises, the worker looks again when it first needs one.
 
-**Test.** `test_a_dask_worker_that_starts_before_its_node_holds_its_results` in `tests/integrations/test_dask_workers_before_their_nodes.py`.
+**Test.** `test_a_dask_worker_that_starts_before_its_node_holds_its_results` in `tests/with_dask/test_attaching.py`.

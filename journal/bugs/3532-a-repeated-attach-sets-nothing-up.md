@@ -10,4 +10,4 @@
 
 **Fix.** That of [bug 3531](3531-a-dask-worker-that-starts-before-its-node.md): the call that raised has set the worker up all the same.
 
-**Test.** `test_an_attach_that_is_repeated_after_a_fault_sets_up_every_worker` in `tests/integrations/test_attaching_again.py`.
+**Test.** `test_an_attach_that_is_repeated_after_a_fault_sets_up_every_worker` in `tests/with_dask/test_attaching.py`.

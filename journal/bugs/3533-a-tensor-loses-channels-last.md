@@ -12,4 +12,4 @@
 
 **Cost.** Each fetch of such a tensor copies it. One that an earlier release saved has no such mark.
 
-**Test.** `test_training_goes_on_unchanged_from_a_checkpoint_in_channels_last` in `tests/integrations/test_memory_formats_of_tensors.py`.
+**Test.** `test_training_goes_on_unchanged_from_a_checkpoint_in_channels_last` in `tests/values/test_libraries.py`.

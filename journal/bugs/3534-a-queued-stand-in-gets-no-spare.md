@@ -10,4 +10,4 @@
 
 **Fix.** A stand-in gets a spare too, which takes its ticket over. If the process has no node for 10 s, the queue sends that ticket itself, and the stand-in counts as dropped. To wait on would hang a process whose cluster has ended.
 
-**Test.** `tests/integrations/test_queued_stand_ins.py`.
+**Test.** `tests/pools/test_queues.py`.

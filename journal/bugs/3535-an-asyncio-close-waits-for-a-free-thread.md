@@ -10,4 +10,4 @@
 
 **Fix.** That `close` has a thread of its own.
 
-**Test.** `test_an_asyncio_close_needs_no_thread_of_the_default_executor` in `tests/integrations/test_closing_beside_busy_threads.py`.
+**Test.** `test_an_asyncio_close_needs_no_thread_of_the_default_executor` in `tests/processes/test_aio.py`.

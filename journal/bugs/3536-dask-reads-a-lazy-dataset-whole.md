@@ -13,4 +13,4 @@ The test then still failed in four runs of ten: `submit` also read every variabl
 
 **Cost.** It imports Dask, if that is installed.
 
-**Test.** `test_a_lazy_dataset_that_a_task_returns_moves_no_numbers` in `tests/integrations/test_lazy_datasets_in_dask.py`.
+**Test.** `test_a_lazy_dataset_that_a_task_returns_moves_no_numbers` in `tests/with_dask/test_collections.py`.

@@ -10,4 +10,4 @@
 
 **Given up.** The manager keeps any object in this way, as we saw with a plain one and no Moorings. Its handle can't tell a queue, which has let go of it, from a manager's list, which has not. So to drop it after a reply would free values early. It is at most one request and one reply for each connection.
 
-**Test.** `test_a_value_that_has_left_a_managers_queue_is_freed` in `tests/integrations/test_idle_managers.py`, which is expected to fail.
+**Test.** `test_a_value_that_has_left_a_managers_queue_is_freed` in `tests/pools/test_queues.py`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Given up.** The child keeps any argument in this way, as we saw with a plain object and no Moorings. A task may also have kept its handle on purpose, so to drop it at the task's end would free values early. It is at most one task's arguments for each child.
 
-**Test.** `test_the_argument_of_a_task_that_failed_is_freed` in `tests/integrations/test_arguments_of_failed_tasks.py`, which is expected to fail.
+**Test.** `test_the_argument_of_a_task_that_failed_is_freed` in `tests/pools/test_failed_tasks.py`, which is expected to fail.

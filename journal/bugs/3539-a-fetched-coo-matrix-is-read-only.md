@@ -10,4 +10,4 @@
 
 **Fix.** The state is made writable first, and then given to any `__setstate__`.
 
-**Test.** `test_a_fetched_coo_matrix_can_be_written` in `tests/integrations/test_coo_matrices.py`.
+**Test.** `test_a_fetched_coo_matrix_can_be_written` in `tests/values/test_libraries.py`.

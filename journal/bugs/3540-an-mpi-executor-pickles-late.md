@@ -10,4 +10,4 @@
 
 **Fix.** The rule for queues now covers that executor's thread.
 
-**Test.** `test_an_argument_may_be_dropped_once_an_mpi_executor_has_it` in `tests/integrations/test_arguments_of_mpi_executors.py`.
+**Test.** `test_an_argument_may_be_dropped_once_an_mpi_executor_has_it` in `tests/pools/test_queues.py`.

@@ -10,4 +10,4 @@
 
 **Given up.** We had the scheduler take the new copy of such a task, and the test still failed: `submit` sends nothing for a key that it has a future of. That was undone. The guide says to release the old futures first.
 
-**Test.** `test_a_task_can_be_submitted_again_after_the_schedulers_node_restarts` in `tests/integrations/test_submitting_again.py`, which is expected to fail.
+**Test.** `test_a_task_can_be_submitted_again_after_the_schedulers_node_restarts` in `tests/with_dask/test_failures.py`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix.** [Named tickets](../decisions/what-dask-keeps.md) have no deadline.
 
-**Test.** `test_a_shuffle_may_take_longer_than_the_ticket_ttl` in `tests/integrations/test_shuffles_with_a_ticket_ttl.py`.
+**Test.** `test_a_shuffle_may_take_longer_than_the_ticket_ttl` in `tests/with_dask/test_shuffles.py`.

@@ -10,4 +10,4 @@
 
 **Given up.** A hold that ends with Dask's processes also ends with their nodes, which was [bug 3109](3109-a-shuffle-and-two-restarts.md), an early free. So would a deadline that they renew. It needs a new kind of ticket, which a node cancels when it sees a process die.
 
-**Test.** `test_a_job_that_is_ended_in_a_shuffle_leaves_no_value` in `tests/integrations/test_jobs_killed_in_a_shuffle.py`, which is expected to fail.
+**Test.** `test_a_job_that_is_ended_in_a_shuffle_leaves_no_value` in `tests/with_dask/test_shuffles.py`, which is expected to fail.

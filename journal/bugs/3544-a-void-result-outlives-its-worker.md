@@ -10,4 +10,4 @@
 
 **Given up.** To refuse the copy would have its readers wait without end, unless someone restarts the first worker, where they now get an error that says why. Restarting the readers' workers too computes it again.
 
-**Test.** `test_a_void_result_is_computed_again_though_another_worker_has_read_it` in `tests/integrations/test_copies_of_void_results.py`, which is expected to fail.
+**Test.** `test_a_void_result_is_computed_again_though_another_worker_has_read_it` in `tests/with_dask/test_failures.py`, which is expected to fail.

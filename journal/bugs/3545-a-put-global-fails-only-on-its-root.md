@@ -12,4 +12,4 @@
 
 **Cost.** One more message to each rank in those calls, which now wait for their root.
 
-**Test.** `test_a_roots_wrong_fill_value_fails_the_call_on_every_rank` in `tests/integrations/test_late_refusals_at_the_root.py`, and the tests after it.
+**Test.** `test_a_roots_wrong_fill_value_fails_the_call_on_every_rank` in `tests/arrays/test_teams_ending.py`, and the tests after it.

@@ -10,4 +10,4 @@
 
 **Fix.** Dask gives a real handle for a lost value, as a plain pickle does. Only its fetch raises.
 
-**Test.** `test_a_sound_tile_can_be_read_beside_a_lost_one_from_dask` in `tests/integrations/test_lost_tiles_in_dask.py`.
+**Test.** `test_a_sound_tile_can_be_read_beside_a_lost_one_from_dask` in `tests/with_dask/test_failures.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a run keeps a copy of `out` while it lasts, if it is given `stat`. Without that it can't be repeated.
 
-**Test.** `test_a_run_in_place_on_a_component_can_be_repeated` in `tests/integrations/test_fortran_components_in_place.py`.
+**Test.** `test_a_run_in_place_on_a_component_can_be_repeated` in `tests/languages/test_fortran_arrays.py`.

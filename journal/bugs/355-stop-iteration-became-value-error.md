@@ -10,6 +10,6 @@
 
 **Cost.** About 0.3 µs for each such call.
 
-**Test.** `test_a_stop_iteration_comes_out_of_a_call_as_it_is` in `tests/api/test_signals.py`.
+**Test.** `test_a_stop_iteration_comes_out_of_a_call_as_it_is` in `tests/processes/test_signals.py`.
 
-**Attacked.** A tester reran the first case and `tests/api/test_signals.py` on Python 3.12.1 and 3.13.0, and found nothing. The subscript did not bring [bug 332](332-signal-in-the-last-step.md) back on either.
+**Attacked.** A tester reran the first case and `tests/processes/test_signals.py` on Python 3.12.1 and 3.13.0, and found nothing. The subscript did not bring [bug 332](332-signal-in-the-last-step.md) back on either.

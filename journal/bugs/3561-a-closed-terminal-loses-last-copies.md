@@ -8,4 +8,4 @@
 
 **Fix.** It is [bug 3601](3601-a-hang-up-kills-a-node.md), which had just been fixed.
 
-**Test.** `test_a_closed_terminal_loses_no_last_copy` in `tests/operations/test_closed_terminals.py`.
+**Test.** `test_a_closed_terminal_loses_no_last_copy` in `tests/launching/test_surroundings.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `up --join` passes SIGQUIT on to its nodes from the moment that they are up, and then leaves as it would have.
 
-**Test.** `test_sigquit_of_up_join_ends_its_nodes_at_once` in `tests/operations/test_quitting_added_hosts.py`.
+**Test.** `test_sigquit_of_up_join_ends_its_nodes_at_once` in `tests/launching/test_local_clusters.py`.

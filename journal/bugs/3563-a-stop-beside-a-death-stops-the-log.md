@@ -8,4 +8,4 @@
 
 **Fix.** When a voter is due to be dropped, the leader sends a heartbeat at once, and counts only the voters that it hears after that. `a_voter_that_stops_just_after_another_has_died_leaves_the_log_running` shows it with no race.
 
-**Test.** `test_the_log_outlives_a_stop_just_after_the_arbiters_death` in `tests/operations/test_stops_beside_a_death.py`.
+**Test.** `test_the_log_outlives_a_stop_just_after_the_arbiters_death` in `tests/leaving/test_stopping_voters.py`.

@@ -13,4 +13,4 @@ Our first version looked for those only when it had nothing else to tell the lea
 
 **Cost.** A voter's stop takes 60 s if most voters' machines are off, or cut off from it. It then exits with 0, as before.
 
-**Test.** `test_the_log_outlives_two_stops_while_the_third_voter_is_paused` in `tests/operations/test_votes_of_stopping_nodes.py`.
+**Test.** `test_the_log_outlives_two_stops_while_the_third_voter_is_paused` in `tests/leaving/test_stopping_voters.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A supervisor that is told to stop passes that to its node, and waits until it has handed over, or the launcher says that the job is over. Under `--checkpoint` both block SIGTERM, so as to outlast the time limit. There the supervisor tells the launcher, which lets it go if its own host has had no such signal 10 s later.
 
-**Test.** `test_a_jobs_host_hands_over_as_it_shuts_down` in `tests/operations/test_hosts_that_shut_down.py`.
+**Test.** `test_a_jobs_host_hands_over_as_it_shuts_down` in `tests/leaving/test_stops.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `say` writes to the descriptor, with no buffer.
 
-**Test.** `test_the_exit_code_is_the_commands_though_the_log_is_full` in `tests/operations/test_unwritable_job_logs.py`.
+**Test.** `test_the_exit_code_is_the_commands_though_the_log_is_full` in `tests/launching/test_run.py`.

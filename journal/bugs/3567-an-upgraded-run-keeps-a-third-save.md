@@ -10,6 +10,6 @@
 
 A build in which a save of version 1 descends from every earlier one passed this test. But it left the older of two prefixes out in silence, as an ancestor that the next save may remove.
 
-**Test.** `test_an_upgraded_run_keeps_only_two_saves` in `tests/operations/test_upgraded_checkpoints.py`.
+**Test.** `test_an_upgraded_run_keeps_only_two_saves` in `tests/saves/test_saves.py`.
 
 **How it ended.** The upgraded run's next save [renames the older one to `aside-N`](../decisions/saves-in-doubt.md). It is still the user's to remove, but no load needs it.

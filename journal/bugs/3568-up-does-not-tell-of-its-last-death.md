@@ -10,4 +10,4 @@
 
 The cost is that the cluster sees one more node come and go.
 
-**Test.** `test_up_join_tells_of_its_last_nodes_death` in `tests/operations/test_deaths_of_added_hosts.py`.
+**Test.** `test_up_join_tells_of_its_last_nodes_death` in `tests/launching/test_local_clusters.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A plain save raises `NotSaved` if any host that has a share can't see its folder. Only a job's last save still moves such a share, since its disk was checked at the start.
 
-**Test.** `test_a_save_to_an_unshared_disk_is_refused_or_can_be_loaded` in `tests/operations/test_unshared_disks.py`.
+**Test.** `test_a_save_to_an_unshared_disk_is_refused_or_can_be_loaded` in `tests/saves/test_disks.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** A few microseconds for each body that has a class or is pickled, and for each part that is searched.
 
-**Test.** `test_a_send_raises_the_exception_of_a_handler_that_leaves_no_trace` and `test_no_step_of_pickling_swallows_the_exception_of_such_a_handler` in `tests/api/test_signals.py`.
+**Test.** `test_a_send_raises_the_exception_of_a_handler_that_leaves_no_trace` and `test_no_step_of_pickling_swallows_the_exception_of_such_a_handler` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester stopped `dumps` with real alarms whose handler left no trace, on Python 3.11. Before the fix, 3,982 of about 12,400 exceptions were swallowed, and after it 58 of about 31,200. In a second run, all 47 that were swallowed were raised in cloudpickle's own code or its look-up of a name, which catch `AttributeError` and `TypeError`. Five of the six test cases fail without the fix: `[of-TypeError]` passes either way.

@@ -8,4 +8,4 @@
 
 **Fix.** A supervisor whose nodes hand over unblocks SIGTERM and SIGQUIT before it starts them. Other nodes keep the mask, which `run --checkpoint` relies on, and are killed.
 
-**Test.** `test_added_hosts_close_though_their_program_blocks_sigterm` in `tests/operations/test_blocked_signals.py`.
+**Test.** `test_added_hosts_close_though_their_program_blocks_sigterm` in `tests/launching/test_local_clusters.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A typed signal is passed on if the command has another process group.
 
-**Test.** `test_ctrl_c_reaches_a_command_that_has_its_own_process_group` in `tests/operations/test_commands_in_their_own_group.py`.
+**Test.** `test_ctrl_c_reaches_a_command_that_has_its_own_process_group` in `tests/launching/test_run.py`.

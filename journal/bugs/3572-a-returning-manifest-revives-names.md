@@ -8,4 +8,4 @@
 
 **Fix.** It was found before version 3, which ended it: a save takes its ancestors from its cluster's log, and not from the directory. See [A save carries its history](../decisions/histories-of-saves.md).
 
-**Test.** `test_a_manifest_that_comes_back_revives_no_removed_name` in `tests/operations/test_manifests_that_come_back.py`.
+**Test.** `test_a_manifest_that_comes_back_revives_no_removed_name` in `tests/saves/test_disks.py`.

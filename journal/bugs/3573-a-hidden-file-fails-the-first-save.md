@@ -8,4 +8,4 @@
 
 **Fix.** Hidden files are always passed over.
 
-**Test.** `test_a_hidden_file_does_not_fail_the_first_save` in `tests/operations/test_hidden_files_before_a_save.py`.
+**Test.** `test_a_hidden_file_does_not_fail_the_first_save` in `tests/saves/test_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A save's outline stands in for its manifest ([A save carries its history](../decisions/histories-of-saves.md)). If neither can be read, a save that the cluster has not made, loaded or seen is taken for a rival.
 
-**Test.** `test_a_stale_job_does_not_win_over_a_save_that_it_cannot_read` in `tests/operations/test_unreadable_rivals.py`.
+**Test.** `test_a_stale_job_does_not_win_over_a_save_that_it_cannot_read` in `tests/saves/test_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A save to a directory that has none first has every host look for its folder, and raises `NotSaved` if one can't see it. The job then saves through another host. Only the very directory that a job checked at its start is spared that. A job on one host has no other to tell it.
 
-**Test.** `test_a_host_that_has_lost_its_mount_confirms_no_save` in `tests/operations/test_lost_mounts.py`.
+**Test.** `test_a_host_that_has_lost_its_mount_confirms_no_save` in `tests/saves/test_disks.py`.

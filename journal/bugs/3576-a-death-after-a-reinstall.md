@@ -8,4 +8,4 @@
 
 **Fix.** `moorings run` opens the command as it starts, and tells of deaths with that one.
 
-**Test.** `test_a_job_tells_of_a_death_though_its_command_has_been_replaced` in `tests/operations/test_deaths_after_a_reinstall.py`.
+**Test.** `test_a_job_tells_of_a_death_though_its_command_has_been_replaced` in `tests/launching/test_run.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each save that would have removed it says that it stays, and why. It is still not removed, since the file may be the user's.
 
-**Test.** `test_a_save_with_a_hidden_file_is_removed_or_said_to_stay` in `tests/operations/test_hidden_files_in_a_save.py`.
+**Test.** `test_a_save_with_a_hidden_file_is_removed_or_said_to_stay` in `tests/saves/test_disks.py`.

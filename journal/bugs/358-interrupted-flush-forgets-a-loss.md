@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_signal_at_any_instant_of_a_flush_on_a_loop_hides_no_loss` in `tests/api/test_signals.py`.
+**Test.** `test_a_signal_at_any_instant_of_a_flush_on_a_loop_hides_no_loss` in `tests/processes/test_signals.py`.
 
 **Attacked.** A tester reran the first case and the test on Python 3.12.1 and 3.13.0. None of 1,207 interrupted asyncio flushes hid a loss, nor did 628 blocking ones. No new case was tried.

@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Test.** `test_a_signal_does_not_change_a_fill_value` in `tests/api/test_signals.py`.
+**Test.** `test_a_signal_does_not_change_a_fill_value` in `tests/processes/test_signals.py`.
 
 **What remains.** NumPy's own constructor can turn a handler's `TypeError` into `MaskError`, which the fetch raises.
 

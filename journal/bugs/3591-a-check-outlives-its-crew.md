@@ -8,4 +8,4 @@
 
 **Fix.** A greeting is a message of its own kind, which a scribe sends once.
 
-**Test.** `test_hosts_that_are_still_checking_do_not_disturb_the_new_save`, in `tests/operations/test_saves_damaged_during_a_job.py`.
+**Test.** `test_hosts_that_are_still_checking_do_not_disturb_the_new_save`, in `tests/saves/test_disks.py`.

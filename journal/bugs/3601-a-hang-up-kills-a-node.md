@@ -8,4 +8,4 @@
 
 **Fix.** It stops as on SIGTERM. A node that was started with the signal ignored, as by `nohup`, still ignores it.
 
-**Test.** `tests/operations/test_hang_ups.py`.
+**Test.** `tests/launching/test_surroundings.py`.

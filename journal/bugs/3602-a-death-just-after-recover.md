@@ -8,4 +8,4 @@
 
 **Fix.** The command waits for that, for up to 2 s.
 
-**Test.** `test_three_hosts_survive_a_death_as_soon_as_they_have_been_recovered`, in `tests/faults/test_stopped_logs.py`.
+**Test.** `test_three_hosts_survive_a_death_as_soon_as_they_have_been_recovered`, in `tests/membership/test_log.py`.

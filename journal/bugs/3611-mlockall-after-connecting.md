@@ -10,4 +10,4 @@
 The test still failed: the worker's rings and its table of pins are sparse too, and take 128 MiB each. Every call passes through those, so a change there is neither small nor sure.
 The attempt was undone, since the byte after a fetched array could be unreadable. A library that reads a little past the end would have crashed.
 
-**Test.** The case `after` of `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/operations/test_locked_memory.py`, is expected to fail.
+**Test.** The case `after` of `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/handoffs/test_memory_after_faults.py`, is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** It does, and so raises `PeerGone`, or waits for the name's next holder.
 
-**Test.** `test_a_blocked_send_raises_if_its_receiver_goes` in `tests/api/test_blocked_senders.py`.
+**Test.** `test_a_blocked_send_raises_if_its_receiver_goes` in `tests/messages/test_messages.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Python's and Fortran's have none. Such a ticket still ends with its receiver.
 
-**Test.** `test_a_message_outlasts_the_nodes_deadline_for_tickets` in `tests/integrations/test_mpi.py`. It has only Python's ranks.
+**Test.** `test_a_message_outlasts_the_nodes_deadline_for_tickets` in `tests/languages/test_mpi.py`. It has only Python's ranks.

@@ -8,4 +8,4 @@
 
 **Fix.** The scheduler holds a plugin's handles itself, as it does a dataset's, and cancels the ticket before it answers. To cancel it just afterwards lost a race in one run of the test. As it closes, it waits up to 10 s for its cancels.
 
-**Test.** `test_a_scheduler_that_ends_leaves_no_ticket` in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_a_scheduler_that_ends_leaves_no_ticket` in `tests/with_dask/test_side_paths.py`.

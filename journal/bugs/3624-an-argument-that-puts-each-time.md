@@ -10,4 +10,4 @@
 
 **Cost.** One more handle on the scheduler for each in a running task, and a walk of the stack for each handle that its process pickles for Dask.
 
-**Test.** `test_what_an_argument_puts_on_the_scheduler_outlasts_a_slow_worker` in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_what_an_argument_puts_on_the_scheduler_outlasts_a_slow_worker` in `tests/with_dask/test_side_paths.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A number is refused from half a step beyond the largest, where a float with an infinity would overflow.
 
-**Test.** `test_a_fill_value_beyond_a_small_float_is_refused`, in `tests/integrations/tensors.py`.
+**Test.** `test_a_fill_value_beyond_a_small_float_is_refused`, in `tests/values/tensors.py`.

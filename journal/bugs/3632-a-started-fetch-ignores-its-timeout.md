@@ -10,4 +10,4 @@
 
 **Cost.** The node goes on fetching, and the bytes are let go when they come.
 
-**Test.** `test_a_started_fetch_ends_at_its_timeout_and_can_be_started_again`, in `tests/integrations/test_fetches_started_in_c.py`.
+**Test.** `test_a_started_fetch_ends_at_its_timeout_and_can_be_started_again`, in `tests/languages/test_c.py`.

@@ -11,4 +11,4 @@
 That corner breaks no promise. The operator's `init` gave the address to a later cluster, and the earlier one sees the same whether that was meant or not. If it took the address back, it would serve stale names whenever it was meant (bugs 3230 and 3747).
 Meanwhile the restarted node has no cluster and answers nothing, and the real one keeps its values. The manual gives the remedy.
 
-**Test.** `test_a_restart_undoes_a_mistaken_init` in `tests/faults/test_mistaken_foundings.py`. `test_a_members_address_undoes_a_mistaken_init_beside_one_voter` has the corner and its remedy.
+**Test.** `test_a_restart_undoes_a_mistaken_init` in `tests/membership/test_founding.py`. `test_a_members_address_undoes_a_mistaken_init_beside_one_voter` has the corner and its remedy.

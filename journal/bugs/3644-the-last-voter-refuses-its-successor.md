@@ -8,4 +8,4 @@
 
 **Fix.** While it waits for a silent host, the last voter takes newcomers in, and so gives one its vote. With none, it still goes once that host has been expelled.
 
-**Test.** `test_the_last_voter_gives_its_vote_to_a_node_that_starts_while_it_waits` in `tests/operations/test_successors_of_the_last_voter.py`.
+**Test.** `test_the_last_voter_gives_its_vote_to_a_node_that_starts_while_it_waits` in `tests/leaving/test_stopping_voters.py`.

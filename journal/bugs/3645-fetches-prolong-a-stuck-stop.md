@@ -8,4 +8,4 @@
 
 **Fix.** Only the bytes of the node's own long messages count. So they now count while copies are left too.
 
-**Test.** `test_fetches_are_no_progress_for_mail_that_is_stuck` in `tests/operations/test_fetches_during_stops.py`.
+**Test.** `test_fetches_are_no_progress_for_mail_that_is_stuck` in `tests/leaving/test_stops.py`.

@@ -13,6 +13,6 @@ The members are asked because a registry that has gone back looks sound to a hos
 
 **Cost.** An id that no node ever had gives `Unavailable`, and not `PeerGone`, while a host or the registry is silent, or if the `timeout` is too short to hear them.
 
-**Test.** `test_a_host_that_is_cut_off_does_not_call_a_new_hosts_worker_gone` and `test_a_worker_of_no_host_is_called_gone_only_if_every_host_has_been_heard`, in `tests/api/test_restarting.py`, fail without the fix.
+**Test.** `test_a_host_that_is_cut_off_does_not_call_a_new_hosts_worker_gone` and `test_a_worker_of_no_host_is_called_gone_only_if_every_host_has_been_heard`, in `tests/names/test_workers.py`, fail without the fix.
 
 **Attacked.** A tester sent to, and made tickets for, a live worker of a host that the sender's node had not heard of: without the registry, with every other host paused, and after a rollback that hid the join. Each call worked or timed out. An id that no node ever had gave `PeerGone` in a healthy cluster and after a death, and `Timeout` without the registry. The new tests were not run without the fix.

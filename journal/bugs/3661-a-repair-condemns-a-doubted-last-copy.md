@@ -8,4 +8,4 @@
 
 **Fix.** Doubt makes no keeper unfit while the owner doubts a value that no backup has, since no newcomer could get that. A mend that gets nothing rests for 8 s, so that two keepers don't condemn each other's blocks; that part has no test.
 
-**Test.** `tests/operations/test_passing_read_errors.py`.
+**Test.** `tests/keeping/test_spill_disks.py`.

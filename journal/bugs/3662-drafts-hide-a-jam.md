@@ -8,4 +8,4 @@
 
 **Fix.** Repairs that may jam are looked for by each of the three measures of room.
 
-**Test.** `tests/faults/test_repairs_beside_drafts.py`.
+**Test.** `tests/keeping/test_repairs.py`.

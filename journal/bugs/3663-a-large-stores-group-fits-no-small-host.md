@@ -9,4 +9,4 @@
 **Fix.** Above 16 MiB, a group is also kept to a quarter of what its owner's open groups have. That costs a few more twins in a store that is mostly empty.
 The smallest member's store would be no guide, since those hosts join later. Hosts that each have room for under a quarter may still take nothing.
 
-**Test.** `tests/operations/test_stops_of_large_hosts.py`.
+**Test.** `tests/leaving/test_stops.py`.

@@ -16,4 +16,4 @@ So a backup that is avoided now counts as none. With that and 1 s, none of 35 fa
 
 **Fix.** It no longer matters how a host came to be full: it [moves backups away](../decisions/overdrafts-and-moves.md) a second later.
 
-**Test.** `test_quick_puts_fit_in_a_cluster_that_is_sized_by_the_guide` in `tests/operations/test_moving_backups.py`.
+**Test.** `test_quick_puts_fit_in_a_cluster_that_is_sized_by_the_guide` in `tests/keeping/test_backups.py`.

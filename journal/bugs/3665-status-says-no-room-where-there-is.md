@@ -8,4 +8,4 @@
 
 **Fix.** Only a group with a value of over a sixteenth of a store is now taken to be at risk. Others can still jam unannounced in a very full cluster, which is part of [bug 3506](3506-repairs-take-each-others-room.md).
 
-**Test.** `test_a_cluster_that_is_sized_by_the_guide_gets_no_false_warning` in `tests/operations/test_warnings_of_no_room.py` is expected to fail.
+**Test.** `test_a_cluster_that_is_sized_by_the_guide_gets_no_false_warning` in `tests/keeping/test_repairs.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** A disk whose writes have stood still for 8 s counts as having no room.
 
-**Test.** `test_a_drain_ends_though_its_targets_disk_hangs` in `tests/operations/test_drains_onto_hung_disks.py` is expected to fail.
+**Test.** `test_a_drain_ends_though_its_targets_disk_hangs` in `tests/leaving/test_drains.py` is expected to fail.

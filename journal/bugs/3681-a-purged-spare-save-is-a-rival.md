@@ -8,4 +8,4 @@
 
 **Fix.** Every save that is seen is noted by its number too, and one that a later save does without is no rival.
 
-**Test.** `test_a_save_that_was_seen_is_no_rival_once_its_files_have_gone` in `tests/api/test_what_a_cluster_has_seen.py`.
+**Test.** `test_a_save_that_was_seen_is_no_rival_once_its_files_have_gone` in `tests/saves/test_lineage.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It does not if the cluster has loaded a save that was made there.
 
-**Test.** `test_an_unreadable_save_is_a_rival_of_a_job_that_loaded_a_copy` in `tests/api/test_what_a_cluster_has_seen.py`.
+**Test.** `test_an_unreadable_save_is_a_rival_of_a_job_that_loaded_a_copy` in `tests/saves/test_lineage.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a save states its true time too, which decides whether it is a rival.
 
-**Test.** `test_a_repeated_save_is_as_new_as_its_making` in `tests/api/test_what_a_cluster_has_seen.py`.
+**Test.** `test_a_repeated_save_is_as_new_as_its_making` in `tests/saves/test_lineage.py`.

@@ -19,6 +19,6 @@ Two fixes were then built, and run on that second history, which is now `test_an
 
 The histories differ only in their names, so no rule is right for both.
 
-**Test.** `test_loading_one_dataset_gives_no_right_to_remove_its_makers_other` in `tests/api/test_what_a_cluster_has_seen.py`.
+**Test.** `test_loading_one_dataset_gives_no_right_to_remove_its_makers_other` in `tests/saves/test_lineage.py`.
 
 **How it ended.** Both histories are now [refused at the load](../decisions/saves-in-doubt.md), which lists the paths. `test_loading_one_dataset_does_not_hide_its_makers_other` expects that, also for a manifest as the last release wrote it.

@@ -8,4 +8,4 @@
 
 **Fix.** It looks in the cluster's whole history.
 
-**Test.** `test_a_first_save_of_one_prefix_does_not_see_anothers_rival` in `tests/api/test_what_a_cluster_has_seen.py`.
+**Test.** `test_a_first_save_of_one_prefix_does_not_see_anothers_rival` in `tests/saves/test_lineage.py`.

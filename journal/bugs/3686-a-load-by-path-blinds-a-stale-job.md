@@ -8,4 +8,4 @@
 
 **Fix.** If the cluster has been there before, it notes only those whose prefixes overlap the loaded one's. That still included a save with no prefix, which was [bug 3861](3861-a-load-by-path-blinds-a-job-with-no-prefix.md).
 
-**Test.** `test_a_load_of_one_prefix_by_its_path_does_not_see_anothers_rival` in `tests/api/test_what_a_cluster_has_seen.py`.
+**Test.** `test_a_load_of_one_prefix_by_its_path_does_not_see_anothers_rival` in `tests/saves/test_lineage.py`.

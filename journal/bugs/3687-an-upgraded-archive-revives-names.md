@@ -8,4 +8,4 @@
 
 **Fix.** A new save passes over one of version 1 under its prefix, unless it descends from it. That one stays.
 
-**Test.** `test_an_archive_of_version_1_is_not_mixed_into_a_later_save` in `tests/api/test_directories_of_old_saves.py`.
+**Test.** `test_an_archive_of_version_1_is_not_mixed_into_a_later_save` in `tests/saves/test_saves.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The mourner, which outlives both, removes the folder if its supervisor has gone.
 
-**Test.** `test_no_secret_is_left_if_mpirun_kills_hosts_that_are_handing_over` in `tests/operations/test_hosts_that_shut_down.py`.
+**Test.** `test_no_secret_is_left_if_mpirun_kills_hosts_that_are_handing_over` in `tests/leaving/test_stops.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A save is left out only in a directory that is known to be the shared one.
 
-**Test.** `test_a_lost_mount_does_not_bring_a_jobs_last_name_back` in `tests/operations/slurm_jobs.py`.
+**Test.** `test_a_lost_mount_does_not_bring_a_jobs_last_name_back` in `tests/launching/slurm_jobs.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a variable with nothing but selections gets such a token. Dask reads any other, as it did before.
 
-**Test.** `test_a_decoded_variable_has_another_token_than_its_stored_numbers` in `tests/integrations/test_lazy_datasets_in_dask.py`.
+**Test.** `test_a_decoded_variable_has_another_token_than_its_stored_numbers` in `tests/with_dask/test_collections.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** The search follows NumPy's iterators to their arrays, all of which stay held until the pool has sent the last task.
 
-**Test.** `test_handles_may_be_dropped_once_a_pool_has_their_flat_iterator` in `tests/integrations/test_pools_over_flat_iterators.py`.
+**Test.** `test_handles_may_be_dropped_once_a_pool_has_their_flat_iterator` in `tests/pools/test_pools.py`.

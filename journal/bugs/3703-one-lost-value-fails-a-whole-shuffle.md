@@ -10,4 +10,4 @@
 
 **Fix.** A shuffle loads a lost value's handle as the rest of the adapter does. Only its fetch raises.
 
-**Test.** `test_a_rechunk_moves_sound_handles_beside_a_lost_one` in `tests/integrations/test_lost_values_in_shuffles.py`.
+**Test.** `test_a_rechunk_moves_sound_handles_beside_a_lost_one` in `tests/with_dask/test_shuffles.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** Lost values are left out of the ticket that holds handles on their way.
 
-**Test.** `test_a_result_with_a_lost_handle_can_be_submitted_again` in `tests/integrations/test_lost_values_given_back_to_dask.py`.
+**Test.** `test_a_result_with_a_lost_handle_can_be_submitted_again` in `tests/with_dask/test_failures.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** That of bug 3704: lost values are left out of the answer's ticket.
 
-**Test.** `test_an_actors_answer_gives_a_sound_handle_beside_a_lost_one` in `tests/integrations/test_lost_values_in_actors_answers.py`.
+**Test.** `test_an_actors_answer_gives_a_sound_handle_beside_a_lost_one` in `tests/with_dask/test_failures.py`.

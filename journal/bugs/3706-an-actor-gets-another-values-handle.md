@@ -10,4 +10,4 @@
 
 **Fix.** Each anchor keeps its handle, so no other can get that `id`.
 
-**Test.** `test_an_actor_gets_the_handles_that_its_argument_makes` in `tests/integrations/test_actor_arguments_that_make_handles.py`.
+**Test.** `test_an_actor_gets_the_handles_that_its_argument_makes` in `tests/with_dask/test_side_paths.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `serialize` in `python/moorings/dask/_pickles.py` makes its open ticket from one pickle, and then sends another. The values that the second has put are not in the ticket. No fix caused it: cf8c3f30 does the same.
 
-**Fix.** If the second pickle has new handles, the first is sent. A plugin is pickled once, and that pickle's handles are held. [Bug 3624](3624-an-argument-that-puts-each-time.md) is what is left. The two tests with `as_it_is_pickled` in `tests/integrations/test_dask_side_paths.py` show it with no race.
+**Fix.** If the second pickle has new handles, the first is sent. A plugin is pickled once, and that pickle's handles are held. [Bug 3624](3624-an-argument-that-puts-each-time.md) is what is left. The two tests with `as_it_is_pickled` in `tests/with_dask/test_side_paths.py` show it with no race.
 
-**Test.** `test_a_task_holds_what_its_argument_puts` in `tests/integrations/test_arguments_that_put_as_they_are_pickled.py`.
+**Test.** `test_a_task_holds_what_its_argument_puts` in `tests/with_dask/test_side_paths.py`.

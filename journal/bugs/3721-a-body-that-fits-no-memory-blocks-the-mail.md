@@ -12,4 +12,4 @@ The fix of bug 3208 (db0330c2) caused it: cf8c3f30 raises `BadMessage` once, and
 
 **Cost.** A body that grows to more than four times its length is discarded with `BadMessage` even if the lack would have passed, as in cf8c3f30. A body that is itself too long for the process still raises `MemoryError` in each `recv` that matches it.
 
-**Test.** `test_a_body_that_fits_no_memory_holds_up_no_other` in `tests/api/test_bodies_beyond_memory.py`.
+**Test.** `test_a_body_that_fits_no_memory_holds_up_no_other` in `tests/messages/test_bodies.py`.

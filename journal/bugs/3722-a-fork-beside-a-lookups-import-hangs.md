@@ -10,4 +10,4 @@ No fix caused it: cf8c3f30 has it too. It is a gap in the fix of bug 3085.
 
 **Fix.** A plain body's class is imported through `_pickling.load_name`, so the fork waits for it.
 
-**Test.** `test_a_child_that_is_forked_beside_a_lookup_can_look_up` in `tests/api/test_forks_beside_lookups.py`.
+**Test.** `test_a_child_that_is_forked_beside_a_lookup_can_look_up` in `tests/processes/test_forks_and_exits.py`.

@@ -12,4 +12,4 @@ No fix caused it: cf8c3f30 has it too. It is a gap in the fix of bug 3082.
 
 **Cost.** Every `int32` array is unpacked in Python. One that passes for pivots, such as a grid of indices, takes a mapping as a writable fetch does.
 
-**Test.** `test_scipy_solves_with_a_fetched_stack_of_factors` in `tests/api/test_stacks_of_pivots.py`.
+**Test.** `test_scipy_solves_with_a_fetched_stack_of_factors` in `tests/fetches/test_fetches.py`.

@@ -12,4 +12,4 @@ No fix caused it: cf8c3f30 has it too. It is a gap in the fix of bug 1552.
 
 **Cost.** One method of xarray is wrapped, in a process that uses `moorings.xarray` or has a global array's chunks. Other errors and all results pass unchanged.
 
-**Test.** `test_a_decoded_variable_that_cannot_be_read_is_not_called_unequal` in `tests/integrations/test_unreadable_decoded_variables.py`.
+**Test.** `test_a_decoded_variable_that_cannot_be_read_is_not_called_unequal` in `tests/values/test_xarray.py`.

@@ -10,4 +10,4 @@ The fixes of bugs 3417 and 3419 (f9ba451f, ba2d3704) caused it, by the code: cf8
 
 **Fix.** Rank 0's answer settles every doubt of its team, and news that comes later raises none.
 
-**Test.** `test_a_team_whose_call_has_finished_is_no_spare` in `tests/faults/test_teams_with_late_news.py`.
+**Test.** `test_a_team_whose_call_has_finished_is_no_spare` in `tests/arrays/test_repeated_calls.py`.

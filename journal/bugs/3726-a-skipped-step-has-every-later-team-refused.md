@@ -12,6 +12,6 @@ The fixes for spare teams caused it: cf8c3f30 gives every later step right. The 
 
 **Given up.** Where a team's first call has no step, as `plan` and all calls from C and Fortran have none, no fix is possible. Rank 1 keeps its first team unused and calls in its second. Rank 0 times out in its first, and calls in its second. If rank 1 skipped a day, that call must be answered. If its first team is a spare, an answer mixes two days. The two differ only in the elements of rank 1's tile. See [a team's identity](../superseded/team-identity.md).
 
-**Test.** `test_the_teams_after_a_skipped_step_work` and `test_they_do_if_the_calls_give_their_steps` in `tests/api/test_teams_after_skipped_steps.py` are expected failures.
+**Test.** `test_the_teams_after_a_skipped_step_work` and `test_they_do_if_the_calls_give_their_steps` in `tests/arrays/test_skipped_steps.py` are expected failures.
 
 **How it ended.** Under [the local rule](../decisions/naming-teams.md), the teams after a skipped step work if each step's has a name, and the tests now give one. Without names they are still refused, now whatever the timing, and the error asks for a name. A skipped step and a spare can't be told apart otherwise.

@@ -12,4 +12,4 @@ No fix caused it: cf8c3f30 has it too. It is a gap in the fix of bug 332.
 
 **Cost.** `loads` now shares [bug 3728](3728-a-signal-in-a-recv-waits-out-the-next-sleep.md), which loses nothing. An indirect call still has [bug 332](332-signal-in-the-last-step.md).
 
-**Test.** `test_a_direct_loads_that_a_signal_stops_has_spent_nothing` in `tests/api/test_late_signals_in_loads.py`.
+**Test.** `test_a_direct_loads_that_a_signal_stops_has_spent_nothing` in `tests/processes/test_late_signals.py`.

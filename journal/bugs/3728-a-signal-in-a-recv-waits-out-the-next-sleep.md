@@ -20,4 +20,4 @@ The fix of bug 332 (9fbde069) caused it: cf8c3f30 raises at once, but may lose t
 
 The gap could be narrowed. By the code, most of it is the `madvise` with which a long body's pages are forgotten, and that could come before the last look. That was not built. A direct `loads` has the gap too.
 
-**Test.** `test_a_signal_in_a_recv_does_not_wait_for_the_next_sleep` in `tests/api/test_signals_before_sleeps.py`, an expected failure.
+**Test.** `test_a_signal_in_a_recv_does_not_wait_for_the_next_sleep` in `tests/processes/test_late_signals.py`, an expected failure.

@@ -10,7 +10,7 @@ cf8c3f30 has it too. Since the fix of bug 3371 was undone, it covers any row or 
 
 **Given up.** No fix is possible. `x[:2, ::2]` has the base, address, shape and strides of `x.reshape(2, 25, order="F")[:, :1]`, which must have the other order. Going by the base was tried, and caused bug 3901. See [the order of a row](../decisions/order-of-a-row.md).
 
-**Test.** `test_a_strided_part_of_a_reshaped_column_keeps_c_order` in `tests/api/test_reshaped_columns.py`, an expected failure.
-So are two cases in `tests/integrations/test_strided_columns_for_fortran.py`.
+**Test.** `test_a_strided_part_of_a_reshaped_column_keeps_c_order` in `tests/fetches/test_slices.py`, an expected failure.
+So are two cases in `tests/languages/test_fortran_arrays.py`.
 
 **Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -12,4 +12,4 @@ The fix of bug 3371 (849de6d4) caused it: cf8c3f30 gives (1, 0).
 
 **Cost.** `row[:0, :1]` can't be told from `row.T[:0]`, so it is in C order again, as in cf8c3f30 ([bug 3902](3902-an-empty-part-of-a-row-is-in-c-order.md)).
 
-**Test.** `test_an_empty_part_of_a_transposed_row_keeps_its_order` in `tests/api/test_transposed_rows.py`.
+**Test.** `test_an_empty_part_of_a_transposed_row_keeps_its_order` in `tests/fetches/test_slices.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A local cluster sets only the three variables that name the node, and leaves Open MPI's settings alone.
 
-**Test.** `test_a_local_jobs_script_can_give_mpirun_a_list_of_variables`, in `tests/operations/test_local_jobs_with_open_mpi.py`.
+**Test.** `test_a_local_jobs_script_can_give_mpirun_a_list_of_variables`, in `tests/launching/test_host_lists.py`.

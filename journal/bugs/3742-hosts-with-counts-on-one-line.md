@@ -8,4 +8,4 @@
 
 **Fix.** Counts and settings are taken out wherever they are, and every other word is a host. Only Grid Engine's queue ends a line.
 
-**Test.** `test_hosts_with_counts_on_one_line_are_all_read_or_refused`, in `tests/operations/test_host_lists_with_counts.py`.
+**Test.** `test_hosts_with_counts_on_one_line_are_all_read_or_refused`, in `tests/launching/test_host_lists.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `up` and `run` write their lines by one function, which has no buffer and raises nothing.
 
-**Test.** `test_up_tells_of_each_death_though_its_log_is_full`, in `tests/operations/test_unwritable_logs_of_up.py`.
+**Test.** `test_up_tells_of_each_death_though_its_log_is_full`, in `tests/launching/test_local_clusters.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A typed signal goes to the whole group that the command leads.
 
-**Test.** `test_ctrl_c_reaches_all_of_a_commands_own_group`, in `tests/operations/test_children_of_commands.py`.
+**Test.** `test_ctrl_c_reaches_all_of_a_commands_own_group`, in `tests/launching/test_run.py`.

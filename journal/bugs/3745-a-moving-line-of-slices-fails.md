@@ -8,4 +8,4 @@
 
 **Fix.** A fetch's limit allows for all the parts that this host is waiting for, as it did for whole values.
 
-**Test.** `test_slices_wait_their_turn_behind_bytes_that_are_on_their_way`, in `tests/faults/test_lines_of_slices.py`.
+**Test.** `test_slices_wait_their_turn_behind_bytes_that_are_on_their_way`, in `tests/fetches/test_slices.py`.

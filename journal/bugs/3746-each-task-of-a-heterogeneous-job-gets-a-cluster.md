@@ -8,4 +8,4 @@
 
 **Fix.** `run` no longer asks `scontrol`. It refuses unless the title of its task's `slurmstepd` says that this is a batch script. Where `/proc` hides other users' processes, bug 3133's job was still refused, which was [bug 3865](3865-a-chained-job-is-refused-under-hidepid.md).
 
-**Test.** `test_a_cluster_for_each_task_of_a_heterogeneous_job_is_refused`, in `tests/operations/test_heterogeneous_steps.py`.
+**Test.** `test_a_cluster_for_each_task_of_a_heterogeneous_job_is_refused`, in `tests/launching/test_slurm.py`.

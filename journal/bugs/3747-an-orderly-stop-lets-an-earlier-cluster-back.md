@@ -10,4 +10,4 @@
 
 So a working earlier cluster still takes in a restarted node that it has only ever met alone. It can't tell that from a mistaken `init`. That breaks no promise. The lone cluster ended with its only process, and names end with their cluster. The new node joins the only cluster there is, which has a leader and gives its own latest objects.
 
-**Test.** `test_an_earlier_cluster_captures_nobody_after_a_later_one_is_stopped` in `tests/faults/test_earlier_clusters_after_stops.py`, and `a_leftover_node_invites_nobody_where_it_has_met_a_later_cluster_of_one` in `crates/control/tests/log`.
+**Test.** `test_an_earlier_cluster_captures_nobody_after_a_later_one_is_stopped` in `tests/membership/test_founding.py`, and `a_leftover_node_invites_nobody_where_it_has_met_a_later_cluster_of_one` in `crates/control/tests/log`.

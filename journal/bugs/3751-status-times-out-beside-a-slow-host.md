@@ -8,4 +8,4 @@
 
 **Fix.** A host that has twice taken over 2 s in one survey counts as late.
 
-**Test.** That same test, in `tests/operations/test_placing_backups.py`. It failed 12 times in 150 without the fix, and never in 96 with it.
+**Test.** That same test, in `tests/keeping/test_backups.py`. It failed 12 times in 150 without the fix, and never in 96 with it.

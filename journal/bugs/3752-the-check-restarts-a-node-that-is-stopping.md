@@ -8,6 +8,6 @@
 
 **Fix.** The check kills what is left of a node before it starts the next, as systemd would. No time or judge has changed. Nobody else has read this change.
 
-**Test.** `test_every_promise_holds`, in `tests/faults/test_check.py`, shows it now and then.
+**Test.** `test_every_promise_holds`, in `tests/judges/test_check.py`, shows it now and then.
 
 A second reader found this slightly looser: a node that never ends after a `stop-node` is now killed in silence. `stop-each` still demands an exit.

@@ -10,4 +10,4 @@ In three runs, the kill came in time 1, 2 and 3 times of 3. So about one run in 
 **Fix.** The episode `slow-and-restart` caps the host's links first, so that the copy takes 2.7 s. In three runs all 9 kills came in time, and two runs of a sound build held.
 It is one of the default faults.
 
-**Test.** That case of `test_a_broken_build_is_caught`, in `tests/faults/test_check.py`, has this episode. The run `slow-backups` has it on the sound build.
+**Test.** That case of `test_a_broken_build_is_caught`, in `tests/judges/test_check.py`, has this episode. The run `slow-backups` has it on the sound build.

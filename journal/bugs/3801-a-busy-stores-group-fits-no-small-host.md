@@ -13,4 +13,4 @@ So values that are put together share a group, which is never split when the res
 **Fix.** Where a group may pass 16 MiB, an owner opens twins so that it has four to fill, and puts take turns among them. So a run of puts is spread over at least four groups, for a few more groups in the view.
 A group is still never split, so hosts that each have room for under a quarter may take nothing.
 
-**Test.** `test_a_stop_spreads_what_was_put_beside_values_that_have_since_gone` in `tests/operations/test_stops_of_hosts_that_were_busy.py`.
+**Test.** `test_a_stop_spreads_what_was_put_beside_values_that_have_since_gone` in `tests/leaving/test_stops.py`.

@@ -10,6 +10,6 @@
 
 **Given up.** Nothing was built. The fetch can't tell these arrays from any other, so only a private mapping for every fetch would end the crash. SciPy does not undo these writes, as it does those to pivots. So a read-only array would then differ from its value in silence. That trades a crash for a wrong answer. Fetch with `writable=True`.
 
-**Test.** `test_scipy_solves_with_a_fetched_array_that_it_may_overwrite` in `tests/api/test_overwriting_solvers.py`.
+**Test.** `test_scipy_solves_with_a_fetched_array_that_it_may_overwrite` in `tests/fetches/test_fetches.py`.
 
 **Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

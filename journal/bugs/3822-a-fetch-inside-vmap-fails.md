@@ -10,4 +10,4 @@
 
 **Fix.** It sets the attribute, which they allow, and only where that was true.
 
-**Test.** `test_a_tensor_can_be_fetched_inside_vmap` in `tests/integrations/test_fetches_in_torch_transforms.py`.
+**Test.** `test_a_tensor_can_be_fetched_inside_vmap` in `tests/values/test_libraries.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** Our own plugin moves to the end whenever another is added, so it is the one that such a frame keeps. That covers `add_client` too. To drop a removed plugin's handles would break whatever it had given them to.
 
-**Test.** `test_a_removed_plugin_lets_go_though_a_worker_has_joined` in `tests/integrations/test_removed_scheduler_plugins.py`.
+**Test.** `test_a_removed_plugin_lets_go_though_a_worker_has_joined` in `tests/with_dask/test_attaching.py`.

@@ -11,6 +11,6 @@
 **Given up**, after the attempt below. The chain lies within Dask's client, so a fix must change how its futures keep their errors, and that gave errors in place of a leak. Cancel a future that has failed.
 
 **An attempt that was undone.** The exception and the traceback were given to an object that a key's futures share, and the client's state kept only a weak reference to that. The exception alone was not enough, since the task's traceback leads to the frame that unpickled it.
-The test then passed, and so did those of `test_dask.py`. But when four threads submitted the same three failing tasks again and again, with frequent collections, 98 of 1,583 calls raised `AttributeError`, and one timed out. The cause was not found. It may be a race of Dask's own between releasing a key and submitting it again, which the leak hides.
+The test then passed, and so did those of `with_dask/test_tasks.py`. But when four threads submitted the same three failing tasks again and again, with frequent collections, 98 of 1,583 calls raised `AttributeError`, and one timed out. The cause was not found. It may be a race of Dask's own between releasing a key and submitting it again, which the leak hides.
 
-**Test.** `test_the_arguments_of_a_task_whose_result_raised_are_freed` in `tests/integrations/test_failed_futures.py`.
+**Test.** `test_the_arguments_of_a_task_whose_result_raised_are_freed` in `tests/with_dask/test_failures.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** It asks `is_in_batch_script`, as the refusal of bug 3133 does.
 
-**Test.** `test_a_job_that_a_rank_submitted_hears_the_warning`, in `tests/operations/test_warnings_in_chained_jobs.py`.
+**Test.** `test_a_job_that_a_rank_submitted_hears_the_warning`, in `tests/launching/test_ends_of_jobs.py`.

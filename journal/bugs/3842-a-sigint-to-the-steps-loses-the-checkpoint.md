@@ -12,4 +12,4 @@
 
 The cost is that a SIGINT or SIGHUP to one such supervisor or node does nothing. SIGTERM still makes it hand over.
 
-**Test.** `test_a_job_that_ends_well_after_a_sigint_to_its_steps_is_saved`, in `tests/operations/test_warnings_by_sigint.py`, and `tests/operations/test_signals_to_every_step.py`.
+**Test.** `test_a_job_that_ends_well_after_a_sigint_to_its_steps_is_saved`, in `tests/launching/test_ends_of_jobs.py`, and `tests/launching/test_slurm_signals.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** In a Slurm job, the nodes' `mpirun` gets `SLURM_OVERLAP`. Before Slurm 22.05 the command does too.
 
-**Test.** `test_a_jobs_step_runs_beside_nodes_that_mpirun_started`, in `tests/operations/test_host_lists_under_slurm.py`.
+**Test.** `test_a_jobs_step_runs_beside_nodes_that_mpirun_started`, in `tests/launching/test_slurm.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** All three ways to start nodes ask for the job's shares. That costs one call of `scontrol`.
 
-**Test.** `test_nodes_that_srun_does_not_start_are_sized_for_the_job_too`, in `tests/operations/test_memory_of_slurm_jobs.py`.
+**Test.** `test_nodes_that_srun_does_not_start_are_sized_for_the_job_too`, in `tests/launching/test_slurm.py`.

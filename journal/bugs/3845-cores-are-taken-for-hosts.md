@@ -10,4 +10,4 @@
 
 **Fix.** Numbers that go on a setting, or the word after a queue, are taken out first. `ebb np=4 gpu` is left: that is the form of Torque's own configuration, and no MPI host file, and it reads just as `ebb slots=4 flood` does.
 
-**Test.** `test_the_cores_in_a_host_file_are_not_taken_for_hosts`, in `tests/operations/test_host_files_with_bindings.py`.
+**Test.** `test_the_cores_in_a_host_file_are_not_taken_for_hosts`, in `tests/launching/test_host_lists.py`.

@@ -10,4 +10,4 @@
 
 The cost is that an overtaken job which goes back by path is set aside more often. It can load that save and save again.
 
-**Test.** `test_a_load_by_path_does_not_see_the_rival_of_other_names` and `test_going_on_from_one_prefix_that_was_set_aside_takes_no_other_back`, in `tests/api/test_what_a_cluster_has_seen.py`.
+**Test.** `test_a_load_by_path_does_not_see_the_rival_of_other_names` and `test_going_on_from_one_prefix_that_was_set_aside_takes_no_other_back`, in `tests/saves/test_lineage.py`.

@@ -10,4 +10,4 @@
 
 It costs one more small file, which outlasts the node.
 
-**Test.** The case "in the restart" of `test_a_node_of_an_earlier_cluster_captures_no_restarted_node`, in `tests/faults/test_nodes_behind_the_operator.py`.
+**Test.** The case "in the restart" of `test_a_node_of_an_earlier_cluster_captures_no_restarted_node`, in `tests/membership/test_recovering_the_log.py`.

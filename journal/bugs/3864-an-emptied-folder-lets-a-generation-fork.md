@@ -8,6 +8,6 @@
 
 **Given up,** since no fix is possible. Take a second history with the same cut and restart, but no `expel --dead`. There the host must recover, since two hosts are promised to survive the restart of either, with an empty disk too. Both processes get exactly the same inputs in either history. Another place for the file could be emptied as well.
 
-**Test.** `test_nor_does_it_if_the_restarted_node_has_lost_its_files`, in `tests/faults/test_unheard_generations.py`, is expected to fail.
+**Test.** `test_nor_does_it_if_the_restarted_node_has_lost_its_files`, in `tests/membership/test_recovering_the_log.py`, is expected to fail.
 
 **Narrowed.** Another place can be emptied too, but not by a reboot or a cleaner of `/tmp`. The note is now [kept in the home directory too](../decisions/notes-for-a-successor.md), and that test passes. `test_nor_does_it_if_the_restarted_node_has_a_wiped_disk` is what is left, and is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** It then asks `scontrol listpids` which step its task is in. That answered a user with no rights under Slurm 22.05, the only release that was tried. So the title still comes first.
 
-**Test.** `tests/operations/test_hidden_processes.py`.
+**Test.** `tests/launching/test_slurm_hidden_processes.py`.

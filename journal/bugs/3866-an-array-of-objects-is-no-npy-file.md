@@ -8,4 +8,4 @@
 
 **Given up,** with no attempt, since nothing is lost. A `.npy` file of objects has one plain pickle, which can't refer to a handle. The scribes have no Python, so `put` itself would have to store that form, and copy each inner array into the pickle. That would change every such fetch, and the format of saves.
 
-**Test.** `test_a_saved_array_of_objects_is_an_npy_file`, in `tests/api/test_saved_npy_files.py`, is expected to fail.
+**Test.** `test_a_saved_array_of_objects_is_an_npy_file`, in `tests/saves/test_saves.py`, is expected to fail.

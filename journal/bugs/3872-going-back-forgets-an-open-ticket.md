@@ -17,4 +17,4 @@ The converse, a ticket that had ended and is open again, is part of [bug 3272](3
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `only_a_ticket_that_was_made_since_holds_a_value`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. `test_a_keeper_that_lost_views_replaced_is_no_reason_to_let_go` has the recovery on the old backup.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `only_a_ticket_that_was_made_since_holds_a_value`, in `tests/membership/test_recovering_the_log.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. `test_a_keeper_that_lost_views_replaced_is_no_reason_to_let_go` has the recovery on the old backup.

@@ -9,4 +9,4 @@
 **Fix.** They ask again while they have time, as does a take-over's wait for a leader, and a `connect` to a node that has yet to join. An error that the node gives at once, such as for a table in doubt, is still raised at once.
 A take-over that has been sent is not repeated.
 
-**Test.** `test_calls_wait_for_a_leader_for_as_long_as_their_timeout` in `tests/faults/test_long_waits_for_a_leader.py`.
+**Test.** `test_calls_wait_for_a_leader_for_as_long_as_their_timeout` in `tests/membership/test_waits.py`.

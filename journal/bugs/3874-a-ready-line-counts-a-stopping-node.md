@@ -10,4 +10,4 @@
 
 **Cost.** A ready line also waits for any stop that is under way. If that stands still for 45 s, the line has a warning.
 
-**Test.** `test_a_ready_line_warns_if_the_only_other_node_is_stopping` in `tests/operations/test_ready_lines_beside_stops.py`, and `the_copies_of_a_stopping_host_are_no_backups` in `crates/protocol/tests/hosts`.
+**Test.** `test_a_ready_line_warns_if_the_only_other_node_is_stopping` in `tests/leaving/test_stops.py`, and `the_copies_of_a_stopping_host_are_no_backups` in `crates/protocol/tests/hosts`.

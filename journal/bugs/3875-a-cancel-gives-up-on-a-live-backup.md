@@ -10,4 +10,4 @@
 
 **Cost.** If all who knew of the group are dead, it raises only when its time is up.
 
-**Test.** `test_a_cancel_waits_for_the_record_of_a_group_whose_opener_has_gone` in `tests/faults/test_log_faults.py`.
+**Test.** `test_a_cancel_waits_for_the_record_of_a_group_whose_opener_has_gone` in `tests/membership/test_log.py`.

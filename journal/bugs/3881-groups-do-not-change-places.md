@@ -8,6 +8,6 @@
 
 **Fix.** A newcomer with no such moves [asks a second host](../superseded/making-way.md#a-second-host) to make way for one of its groups. Other rearrangements are [bug 3981](3981-longer-rearrangements.md).
 
-**Test.** `test_two_groups_change_places_to_make_way`, in `tests/faults/test_room_among_repairs.py`, failed before.
+**Test.** `test_two_groups_change_places_to_make_way`, in `tests/keeping/test_repairs.py`, failed before.
 
 **Since then** the planner has given way to [overdrafts and moves](../decisions/overdrafts-and-moves.md), and the tests still pass.

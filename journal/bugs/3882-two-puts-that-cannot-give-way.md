@@ -11,4 +11,4 @@
 **Fix.** One fails, and after 0.1 s. The host that joined first tells the other that only its own put is in the way, and can't give way. If the other finds the same, its put raises `StoreFull`, and the first is saved.
 A timer alone would have needed no message. But the later host can't tell whether the other's put is a blocking one, which gives way after 2 s, so it would have had to wait longer than that.
 
-**Test.** `test_of_two_puts_that_cannot_give_way_one_fails_at_once_and_the_other_is_saved`, in `tests/operations/test_puts_on_default_memory.py`. It replaces a case that expected both puts to be saved, which no store of that size can do.
+**Test.** `test_of_two_puts_that_cannot_give_way_one_fails_at_once_and_the_other_is_saved`, in `tests/keeping/test_memory.py`. It replaces a case that expected both puts to be saved, which no store of that size can do.

@@ -9,4 +9,4 @@
 **Given up.** A refusal would stop nodes in a project's scratch space, and in containers whose `/tmp` has mode 777, where the user can't mend it.
 A second, abstract socket can't be moved. But two jobs with a private `/tmp` each would share its name, and a worker could reach the wrong node. Neither was built.
 
-**Test.** The second case of `test_a_node_does_not_listen_where_anyone_can_move_its_directory`, in `tests/operations/test_other_users.py`, is expected to fail.
+**Test.** The second case of `test_a_node_does_not_listen_where_anyone_can_move_its_directory`, in `tests/networks/test_security.py`, is expected to fail.

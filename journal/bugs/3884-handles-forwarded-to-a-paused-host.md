@@ -8,4 +8,4 @@
 
 **Given up.** Counting every handle would hold back all who forward large values, with no store at risk. The guide's sizing allows for these 30 s.
 
-**Test.** `test_what_is_forwarded_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/faults/test_endless_waits.py`, is expected to fail.
+**Test.** `test_what_is_forwarded_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/membership/test_waits.py`, is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a drain asks to have its groups [moved](../superseded/making-way.md) back. It asks once, so a group that is being repaired just then stays. An interrupted drain that would have fitted moves nothing back.
 
-**Test.** `test_an_undone_drain_leaves_room_for_puts` in `tests/operations/test_room_after_drains.py`.
+**Test.** `test_an_undone_drain_leaves_room_for_puts` in `tests/leaving/test_drains.py`.

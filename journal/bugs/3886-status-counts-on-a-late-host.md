@@ -9,4 +9,4 @@
 **Fix.** Its keepers are named. While a host is late, `status` says that the hosts which answered could not make the repair, and not that there is no room.
 A drain is unchanged. From reading, it fails for room only after a stall, and once each of its newcomers has answered.
 
-**Test.** `test_status_does_not_count_on_the_room_of_a_late_host` in `tests/faults/test_slow_hosts.py`.
+**Test.** `test_status_does_not_count_on_the_room_of_a_late_host` in `tests/fetches/test_slow_links.py`.

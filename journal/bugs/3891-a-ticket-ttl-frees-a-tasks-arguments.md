@@ -10,4 +10,4 @@
 
 **Cost.** `--ticket-ttl` no longer ends the ticket of a client that dies as it submits, which is [bug 3893](3893-a-client-that-dies-as-it-submits.md).
 
-**Test.** `test_an_argument_may_wait_for_the_scheduler_for_longer_than_the_ticket_ttl` in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_an_argument_may_wait_for_the_scheduler_for_longer_than_the_ticket_ttl` in `tests/with_dask/test_side_paths.py`.

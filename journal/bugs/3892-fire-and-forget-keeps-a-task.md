@@ -10,4 +10,4 @@
 
 **Cost.** A pass each second over the unfinished tasks of `fire_and_forget`.
 
-**Test.** `test_a_task_that_ends_before_fire_and_forget_lets_go_of_its_argument` in `tests/integrations/test_dask_side_paths.py`.
+**Test.** `test_a_task_that_ends_before_fire_and_forget_lets_go_of_its_argument` in `tests/with_dask/test_side_paths.py`.

@@ -8,4 +8,4 @@
 
 **Given up**, with no fix tried: both ways change every `submit`, for a leak that needs a death in one instant. The client could hold them itself until the scheduler says that it has read the graph, but one that exits after `fire_and_forget` would then free them early. Or it could tell the scheduler of the ticket first, as a shuffle does, which adds a round trip to each `submit`.
 
-**Test.** `test_a_client_that_dies_as_it_submits_leaves_no_value` in `tests/integrations/test_dask_side_paths.py` is expected to fail.
+**Test.** `test_a_client_that_dies_as_it_submits_leaves_no_value` in `tests/with_dask/test_side_paths.py` is expected to fail.

@@ -24,4 +24,4 @@ The third was a wrong guess of this page's. A throttled sender waits inside `sen
 
 **How it ended.** [Safe mail](../decisions/safe-mail.md) closed every longer gap, and `publish`, `dumps`, `close` and an exit now wait for earlier mail. What is left is the instant after a `send` that does not wait, which [the reference](../../docs/reference/api.md#when-a-message-is-safe) states.
 
-**Test.** `test_a_message_outlives_a_host_that_dies_just_after_send`, in `tests/faults/test_unflushed_messages.py`, is expected to fail. It used to close its sender, which now makes the message safe, so it no longer does.
+**Test.** `test_a_message_outlives_a_host_that_dies_just_after_send`, in `tests/messages/test_delivery_under_faults.py`, is expected to fail. It used to close its sender, which now makes the message safe, so it no longer does.

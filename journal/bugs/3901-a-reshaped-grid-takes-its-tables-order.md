@@ -10,4 +10,4 @@ The fix of bug 3371 caused it: cf8c3f30 gives (5, 1).
 
 **Fix.** That fix is undone for arrays that have elements. See [the order of a row](../decisions/order-of-a-row.md).
 
-**Test.** `test_a_column_of_a_grid_that_was_reshaped_from_a_table_keeps_fortran_order` in `tests/integrations/test_strided_columns_for_fortran.py`.
+**Test.** `test_a_column_of_a_grid_that_was_reshaped_from_a_table_keeps_fortran_order` in `tests/languages/test_fortran_arrays.py`.

@@ -10,6 +10,6 @@ One case is the other way round, and came with the fix of bug 3371: for a `row` 
 
 **Given up.** No fix is possible: each has the base, address, shape and strides of a part that must have the other order. [The order of a row](../decisions/order-of-a-row.md) has the pairs.
 
-**Test.** `test_an_empty_part_of_a_row_is_in_fortran_order_however_it_was_made` in `tests/api/test_transposed_rows.py`, an expected failure.
+**Test.** `test_an_empty_part_of_a_row_is_in_fortran_order_however_it_was_made` in `tests/fetches/test_slices.py`, an expected failure.
 
 **Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

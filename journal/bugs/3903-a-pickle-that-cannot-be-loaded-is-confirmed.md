@@ -13,10 +13,10 @@
 
 No check can be exact. Whether a load works depends on the reader's modules and files at a later time, and the only way to learn what code does is to run it, with its effects.
 
-**Test.** `test_what_is_confirmed_can_be_read_back` in `tests/api/test_unloadable_pickles.py`, an expected failure.
+**Test.** `test_what_is_confirmed_can_be_read_back` in `tests/values/test_classes.py`, an expected failure.
 
 ## Fixed
 
 The argument above is about running the code. The case that was reported needs no run: the pickle's arguments don't bind to the class's `__new__` or `__init__`. Such an object is now refused by `put`, `send`, `dumps` and `publish`,
-before anything has changed. [The decision](../decisions/lazy-objects.md#pickles-that-no-reader-can-load) has the details, and `tests/api/test_unloadable_pickles.py` the cases, which replace the test above.
+before anything has changed. [The decision](../decisions/lazy-objects.md#pickles-that-no-reader-can-load) has the details, and `tests/values/test_classes.py` the cases, which replace the test above.
 An object whose own code raises as it is loaded still fails only at the reader. Its bytes are kept, and a reader that has what it needs can load them.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a refusal comes up to 50 ms later, if a put is still under way. One that fails later than that is not seen.
 
-**Test.** `test_a_rank_whose_put_fails_in_a_run_raises_that_error` in `tests/api/test_failed_puts_in_runs.py`.
+**Test.** `test_a_rank_whose_put_fails_in_a_run_raises_that_error` in `tests/arrays/test_teams_ending.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** Every place that `tempfile` tries is exempt, except its last resort, the current directory.
 
-**Test.** `test_a_cluster_starts_in_a_temporary_directory_that_is_not_sticky`, in `tests/operations/test_temporary_directories.py`.
+**Test.** `test_a_cluster_starts_in_a_temporary_directory_that_is_not_sticky`, in `tests/launching/test_local_clusters.py`.

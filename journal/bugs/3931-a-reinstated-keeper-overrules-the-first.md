@@ -19,4 +19,4 @@ If the owner is back first, both are kept. Before the fix of [bug 3641](3641-goi
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `an_owner_returns_with_an_object_that_was_replaced`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. The ticket is in `only_a_ticket_that_was_made_since_holds_a_value`.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `an_owner_returns_with_an_object_that_was_replaced`, in `tests/membership/test_recovering_the_log.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. The ticket is in `only_a_ticket_that_was_made_since_holds_a_value`.

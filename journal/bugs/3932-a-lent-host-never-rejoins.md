@@ -12,4 +12,4 @@ Its log says only that it has found no cluster, and to run `init`, which founds 
 **Fix.** The note has 32 bits that are derived from the secret, and counts only under that secret. A node that does refuse an invitation says so in its log and in `status`, with the way to join, and no longer advises `init`.
 [Bug 3971](3971-a-host-lent-under-the-same-secret.md) is what is left.
 
-**Test.** The first and third in `tests/operations/test_hosts_lent_to_another_cluster.py`.
+**Test.** The first and third in `tests/membership/test_founding.py`.

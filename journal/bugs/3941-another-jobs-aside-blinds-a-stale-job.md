@@ -14,4 +14,4 @@ Two simpler rules were rejected on reading. With no exception, a job that had pu
 
 The cost is one more refusal for a job that has names which the `aside-N` lacks and an unseen rival has. It can load the new `aside-N` and save again.
 
-**Test.** `tests/api/test_another_jobs_aside.py`.
+**Test.** `tests/saves/test_lineage.py`.

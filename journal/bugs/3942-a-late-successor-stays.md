@@ -10,4 +10,4 @@
 
 **Fix.** `up` still prints the command when that wait runs out, but then waits on, and stops the successor whenever it joins. Killing it at the deadline was rejected, since the cluster would then never hear of the death.
 
-**Test.** `tests/operations/test_late_successors.py`, which shortens that wait.
+**Test.** `tests/launching/test_local_clusters.py`, which shortens that wait.

@@ -11,4 +11,4 @@ That is with `proctrack/pgid`. With `proctrack/linuxproc`, which the other tests
 
 **Fix.** The shield blocks those two as well.
 
-**Test.** `tests/operations/test_warnings_under_open_mpi_5.py`.
+**Test.** `tests/launching/test_ends_of_jobs.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** A node's word that a worker has gone comes behind that worker's messages, so no deputy is awaited for it. The exception is a worker whose messages still waited for their puts. A worker that goes only with its host is [bug 3991](3991-a-silent-deputy-delays-peer-gone.md).
 
-**Test.** `test_a_sender_that_had_closed_is_gone_without_a_third_hosts_word`, in `tests/faults/test_unflushed_messages.py`.
+**Test.** `test_a_sender_that_had_closed_is_gone_without_a_third_hosts_word`, in `tests/messages/test_delivery_under_faults.py`.

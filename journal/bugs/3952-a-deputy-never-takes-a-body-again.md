@@ -10,4 +10,4 @@
 
 **Fix.** The sender repeats its list of bodies every 2 s, and the deputy expects all of them each time. A deputy that keeps evicting a body may pull it that often.
 
-**Test.** `test_one_for_a_paused_host_outlives_its_senders_though_a_third_has_been_full`, in `tests/faults/test_long_messages.py`. [No deputy keeps a body](../decisions/safe-mail.md) any more.
+**Test.** `test_one_for_a_paused_host_outlives_its_senders_though_a_third_has_been_full`, in `tests/messages/test_delivery_under_faults.py`. [No deputy keeps a body](../decisions/safe-mail.md) any more.

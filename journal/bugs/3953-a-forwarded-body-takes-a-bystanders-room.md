@@ -16,4 +16,4 @@ A disk could take them where there is one, but a long body is never spilled, and
 
 **Fixed,** by [safe mail](../decisions/safe-mail.md#long-bodies). The argument assumed that `send` had accepted the message. It now waits until the full host has the body, so no bystander ever has it.
 
-**Test.** `test_one_that_waits_for_a_full_host_keeps_no_put_out_of_a_third`, in `tests/faults/test_long_messages.py`. It replaces a test whose `send` had to return.
+**Test.** `test_one_that_waits_for_a_full_host_keeps_no_put_out_of_a_third`, in `tests/messages/test_delivery_under_faults.py`. It replaces a test whose `send` had to return.

@@ -10,4 +10,4 @@
 
 **Fix.** A host waits for its deputy for `expel_after`, not counting its own pauses, and drops what is forwarded later. Those messages are lost as if the deputy had been expelled ([bug 3895](3895-a-message-that-has-not-left-its-host.md)).
 
-**Test.** `test_a_cut_from_a_bystander_does_not_hide_a_senders_death`, in `tests/faults/test_deputies.py`.
+**Test.** `test_a_cut_from_a_bystander_does_not_hide_a_senders_death`, in `tests/messages/test_delivery_under_faults.py`.

@@ -11,4 +11,4 @@ Each row still takes a mapping, which is [bug 4121](4121-a-row-of-indices-takes-
 
 **Cost.** An `int32` part with gaps has two of its elements read twice.
 
-**Test.** `test_a_column_of_a_grid_of_indices_never_copies_the_whole_grid` in `tests/api/test_guessing_pivots.py`. Without the fix its 15 parts take 114 MiB.
+**Test.** `test_a_column_of_a_grid_of_indices_never_copies_the_whole_grid` in `tests/fetches/test_fetches.py`. Without the fix its 15 parts take 114 MiB.

@@ -9,6 +9,6 @@
 **Given up.** Two rules that look at no element were tried on real nodes: a private mapping for every long `int32` vector, and for every `int32` array.
 Each ended this crash, and left others of its kind. Each also harmed arrays that have nothing to do with SciPy. [Guessing pivots](../decisions/guessing-pivots.md) has the figures. Fetch with `writable=True`.
 
-**Test.** `test_scipy_solves_with_a_slice_of_a_flattened_stack` in `tests/api/test_guessing_pivots.py` is expected to fail.
+**Test.** `test_scipy_solves_with_a_slice_of_a_flattened_stack` in `tests/fetches/test_fetches.py` is expected to fail.
 
 **Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

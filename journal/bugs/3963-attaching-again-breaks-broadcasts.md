@@ -13,4 +13,4 @@ Its start now connects before it replaces any handler, since a start that failed
 
 **Cost.** One more request in `attach`.
 
-**Test.** Both tests in `tests/integrations/test_attaching_after_removal.py` fail without the fix.
+**Test.** Both tests in `tests/with_dask/test_attaching.py` fail without the fix.

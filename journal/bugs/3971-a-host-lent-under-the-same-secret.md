@@ -8,4 +8,4 @@
 
 **Given up.** The node sees the same whether the later cluster has ended or is only silent. In the second case, to join the earlier one gives older objects, which is worse than this wait.
 
-**Test.** `test_it_rejoins_after_a_trial_with_the_same_secret`, in `tests/operations/test_hosts_lent_to_another_cluster.py`, is expected to fail.
+**Test.** `test_it_rejoins_after_a_trial_with_the_same_secret`, in `tests/membership/test_founding.py`, is expected to fail.

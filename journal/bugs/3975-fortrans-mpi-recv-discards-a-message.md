@@ -12,4 +12,4 @@
 
 **Cost.** Each `recv` takes a mutex, which was not timed. `MPI_Iprobe` does not see a message that has been kept.
 
-**Test.** `test_a_recv_that_fails_in_an_outage_has_taken_nothing` in `tests/integrations/test_fortran_mpi_in_an_outage.py`.
+**Test.** `test_a_recv_that_fails_in_an_outage_has_taken_nothing` in `tests/languages/test_mpi.py`.

@@ -17,7 +17,7 @@ In a job with no memory free beyond its stores, groups move out of the way, and 
 [No rule can repair them from there](../decisions/shuffles.md#what-no-rule-can-do) unless it leaves a whole value with one copy, or in one rack, or takes memory that the job does not have.
 But three of the five had a way at the death, which the repairs of other groups closed.
 
-**Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/faults/test_room_among_repairs.py`, passes. So does `so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there`, in `testing/sim/tests/layouts/main.rs`.
+**Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/keeping/test_repairs.py`, passes. So does `so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there`, in `testing/sim/tests/layouts/main.rs`.
 `so_does_one_whose_job_has_no_memory_to_spare`, beside it, is expected to fail, and so is `so_does_one_whose_job_has_no_memory_to_spare_if_any_did_at_the_death`.
 
 **A lead.** Of 12 random tight layouts, 3 stayed short of a backup, both with the fix of bug 3881 and without it. In those a `lookup` timed out 45 s after the death, even of a value with both its keepers.

@@ -8,4 +8,4 @@
 
 **Fix.** It drops only numbers and ranges, and only after `binding=`, or after Grid Engine's count and queue.
 
-**Test.** Those lists, in `tests/operations/test_host_lists.py`.
+**Test.** Those lists, in `tests/launching/test_host_lists.py`.

@@ -10,4 +10,4 @@
 
 **Narrowed,** by [safe mail](../decisions/safe-mail.md#who-the-deputy-is). The view names the deputies that have deposits, so the receiver can tell the two senders apart. It waits only for a host that has mail of the sender's host for its own, and there the argument holds.
 
-**Test.** In `tests/faults/test_deputies.py`, `test_a_paused_bystander_does_not_hide_a_senders_death` passes, and `test_a_paused_deputy_does_not_hide_a_senders_death` is expected to fail.
+**Test.** In `tests/messages/test_delivery_under_faults.py`, `test_a_paused_bystander_does_not_hide_a_senders_death` passes, and `test_a_paused_deputy_does_not_hide_a_senders_death` is expected to fail.

@@ -18,4 +18,4 @@ A large load into an empty cluster that is too small keeps every scribe waiting 
 
 A `timeout` bounds the whole load.
 
-**Test.** `test_a_load_waits_for_room_once_and_not_on_each_host`, in `tests/operations/test_loads_that_do_not_fit.py`, is expected to fail.
+**Test.** `test_a_load_waits_for_room_once_and_not_on_each_host`, in `tests/saves/test_saves.py`, is expected to fail.

@@ -12,4 +12,4 @@ It never ends: each try "timed out waiting for a value to be saved", with no wor
 
 **Fixed.** A try that sees its put fail raises that error, whichever try began the put. An error that came between two tries may have passed, so it gets one more put, and only one in a call. So tries that are short and far apart take two waits for room, and others one. That second put was [bug 5351](5351-a-put-that-fails-between-two-tries.md), and has gone.
 
-**Test.** `test_a_repeated_put_global_raises_once_its_backup_has_found_no_room`, in `tests/api/test_teams_with_full_backups.py`.
+**Test.** `test_a_repeated_put_global_raises_once_its_backup_has_found_no_room`, in `tests/arrays/test_repeated_calls.py`.

@@ -13,6 +13,6 @@ Damage that no read has found yet can't be known to a `publish`.
 
 **Cost.** The answer has one more list. A node remembers each such value, in 16 bytes.
 
-**Test.** `test_publishing_a_value_with_no_good_copy_saves_it_again_or_leaves_the_name`, in `tests/operations/test_spilling.py`, fails without the fix.
+**Test.** `test_publishing_a_value_with_no_good_copy_saves_it_again_or_leaves_the_name`, in `tests/keeping/test_spilling.py`, fails without the fix.
 
 **Attacked.** A tester reran the case, and made 36 publishes of values that were lost on two or three disks: bare, in a large object and as containers, from hosts with and without the bytes, before and after their keepers were drained. Each saved the value again, or raised `ValueLost` and left the name alone, and a restore changed none of that. But a host that has the last bytes throws them away if it becomes that group's newcomer, as it did before the fix (bug 543).

@@ -10,6 +10,6 @@
 
 **Given up.** The fix would be that of bug 3726, for teams that are let go of too. That fix gave a wrong answer ([bug 4061](4061-a-spare-and-a-skipped-step-mix-fields.md)), and was undone. To skip a step, have every rank skip it. See [a team's identity](../superseded/team-identity.md).
 
-**Test.** `test_the_teams_after_a_skipped_step_work_though_its_team_was_let_go_of` in `tests/api/test_rebound_teams_after_skipped_steps.py`, an expected failure.
+**Test.** `test_the_teams_after_a_skipped_step_work_though_its_team_was_let_go_of` in `tests/arrays/test_skipped_steps.py`, an expected failure.
 
 **How it ended.** As bug 3726 did, under [the local rule](../decisions/naming-teams.md): with a name for each step, the later teams work. The test now gives one.

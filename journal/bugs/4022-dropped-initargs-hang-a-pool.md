@@ -18,4 +18,4 @@ If an initializer then raises, a `Pool` starts children for ever, as it does aft
 
 **Cost.** Once `multiprocessing.queues` is imported, each plain pickle of a handle makes one more call in Python. While such a pool runs, any `drop` in its process frees its value about 50 ms later, as it does while tasks wait.
 
-**Test.** The tests in `tests/integrations/test_arguments_of_initializers.py`.
+**Test.** The tests in `tests/pools/test_starts_and_ends.py`.

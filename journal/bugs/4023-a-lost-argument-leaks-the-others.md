@@ -16,4 +16,4 @@ What is pickled on a main thread, as a child's result is, or by `mpi4py`, is sti
 
 **Cost.** Once `multiprocessing.queues` is imported, each plain pickle of a handle on another thread makes one more call in Python. The first such failure starts the worker that holds a pool's results.
 
-**Test.** The two tests in `tests/integrations/test_lost_values_in_pools_tasks.py`.
+**Test.** The two tests in `tests/pools/test_lost_arguments.py`.

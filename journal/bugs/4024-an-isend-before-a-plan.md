@@ -10,4 +10,4 @@
 
 **Fixed.** `isend` makes the same short ticket as `send`. That costs a put for each carried value. `sendrecv` keeps carried bytes, since it is in MPI until its message has gone. A message that is long by itself is [bug 4081](4081-a-long-isend-before-a-plan.md).
 
-**Test.** `test_a_run_may_come_between_an_isend_and_its_wait` in `tests/integrations/test_isend_before_a_plan.py`.
+**Test.** `test_a_run_may_come_between_an_isend_and_its_wait` in `tests/languages/test_mpi.py`.

@@ -14,4 +14,4 @@ A client was still unpickling a result of 32 MiB when its Dask worker was killed
 
 The scheduler does not hear when a client has read a result, and a reader may be paused for any time. A fix needs each client to report its reads, and was not built. The old values go with their futures.
 
-**Test.** `test_a_result_that_is_made_again_lets_go_of_its_earlier_value` in `tests/integrations/test_results_that_are_made_again.py`, an expected failure.
+**Test.** `test_a_result_that_is_made_again_lets_go_of_its_earlier_value` in `tests/with_dask/test_failures.py`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Fixed.** One pattern takes out all three of Open MPI's kinds of comment, before the lines are read.
 
-**Test.** `test_a_host_in_one_of_open_mpis_comments_gets_no_node` in `tests/operations/test_open_mpi_host_files.py`.
+**Test.** `test_a_host_in_one_of_open_mpis_comments_gets_no_node` in `tests/launching/test_host_lists.py`.

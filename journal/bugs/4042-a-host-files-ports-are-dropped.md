@@ -10,4 +10,4 @@
 
 **Given up,** untried. The job fails at its start with `ssh`'s own message, and `~/.ssh/config` can name the port. `--host` has no place for one, so each kind of launcher would need a host file written for it. Refusing such a line would stop files that work today, as with `port=22`.
 
-**Test.** `test_a_hosts_ssh_port_is_heeded` in `tests/operations/test_open_mpi_host_files.py` is expected to fail.
+**Test.** `test_a_hosts_ssh_port_is_heeded` in `tests/launching/test_host_lists.py` is expected to fail.

@@ -12,4 +12,4 @@ A worker's calls do wait without end once its node has lost its lease, as the re
 **Fixed.** A drain that has not begun, and still has no leader after `--expel-after` and 10 s, fails and says so.
 At first any stalled drain did, which caused [bug 4172](4172-a-drain-that-says-it-is-undone-finishes.md) and bug 4174. One that has begun must wait, since only a leader can finish or undo it.
 
-**Test.** `test_a_drain_ends_though_the_log_has_no_leader` in `tests/operations/test_drains_with_no_leader.py`.
+**Test.** `test_a_drain_ends_though_the_log_has_no_leader` in `tests/leaving/test_drains.py`.

@@ -10,4 +10,4 @@
 
 **Given up,** untried. It fails before anything is stored. The count would have to come from `scontrol`, for each part of a job, and a host can be lost just after it is read.
 
-**Test.** `test_a_job_that_has_lost_a_host_starts_nodes_on_the_rest` in `tests/operations/test_jobs_that_have_lost_a_host.py` is expected to fail.
+**Test.** `test_a_job_that_has_lost_a_host_starts_nodes_on_the_rest` in `tests/launching/test_slurm.py` is expected to fail.

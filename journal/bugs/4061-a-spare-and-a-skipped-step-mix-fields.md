@@ -11,4 +11,4 @@ From then on rank 0's call for heat is refused, and its call for salt returns an
 
 **Fix.** That fix is undone, so bug 3726 is open again for calls with `step=`. If the rank with the spare has given up day 1 before the other calls, the fields are still mixed, as they were before: [bug 4131](4131-a-spare-team-mixes-the-fields-of-one-step.md).
 
-**Test.** `tests/api/test_spare_teams_and_skipped_steps.py`.
+**Test.** `tests/arrays/test_skipped_steps.py`.

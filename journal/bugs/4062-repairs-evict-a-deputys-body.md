@@ -17,4 +17,4 @@ To hold it only on a deputy that can spill was not tried.
 
 **Fixed,** by [safe mail](../decisions/safe-mail.md#long-bodies). No deputy keeps a body. One for a silent host is put like any value, so it is spilled and repaired, and never evicted.
 
-**Test.** `test_one_for_a_paused_host_outlasts_the_repairs_after_its_senders_death`, in `tests/faults/test_long_messages.py`.
+**Test.** `test_one_for_a_paused_host_outlasts_the_repairs_after_its_senders_death`, in `tests/messages/test_delivery_under_faults.py`.

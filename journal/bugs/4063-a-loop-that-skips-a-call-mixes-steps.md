@@ -11,4 +11,4 @@ With `step=` and one team a day, every later call is refused. With `step=` and t
 
 **Fix.** A doubt outlives the new count, so every later team of those workers is refused. Ranks that make the same teams can no longer be joined wrongly. A program with a spare no longer recovers by itself, and this loop's later days are refused: [bug 4021](4021-a-rebound-team-after-a-skipped-step.md). See [a team's identity](../superseded/team-identity.md).
 
-**Test.** `tests/api/test_skipped_teams_that_are_dropped.py`, and `tests/api/test_programs_of_teams.py`, which plays 120 programs.
+**Test.** `tests/arrays/test_skipped_steps.py`, and `tests/arrays/test_teams_out_of_step.py`, which plays 120 programs.

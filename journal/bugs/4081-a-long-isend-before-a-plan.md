@@ -8,7 +8,7 @@
 
 **Given up,** untried. It loses nothing, and the guide says to put what is large. The native waits would have to call back into MPI, on any thread. Cutting a run into short tries in Python would change when it raises `StoreFull`.
 
-**Test.** `test_so_it_may_if_the_message_itself_is_long`, in `tests/integrations/test_isend_before_a_plan.py`, is expected to fail.
+**Test.** `test_so_it_may_if_the_message_itself_is_long`, in `tests/languages/test_mpi.py`, is expected to fail.
 
 **How it ended.** Fixed: [`isend` puts a long body](../decisions/naming-teams.md#a-long-isend), and sends its ticket. The test is unchanged, but for its mark. If the store has no room for the body, it goes in the message as before, and `test_and_if_the_store_has_no_room_for_that_message` is expected to fail.
 

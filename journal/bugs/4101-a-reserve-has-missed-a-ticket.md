@@ -15,4 +15,4 @@ The rule of [bug 4173](4173-a-value-that-a-reserve-lacks-is-never-lost.md) does 
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `only_a_ticket_that_was_made_since_holds_a_value`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `only_a_ticket_that_was_made_since_holds_a_value`, in `tests/membership/test_recovering_the_log.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

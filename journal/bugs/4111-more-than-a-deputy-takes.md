@@ -21,4 +21,4 @@ Among 60 hosts it would have to throttle at about 4 MiB. It would thus trade a l
 
 **Fixed,** by [safe mail](../decisions/safe-mail.md). The second attempt counted all bytes. Now only those that no deputy has count, so a sender goes on for as long as a deputy has room, and then waits.
 
-**Test.** `test_more_than_a_deputy_takes_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`.
+**Test.** `test_more_than_a_deputy_takes_outlives_its_senders_host`, in `tests/messages/test_delivery_under_faults.py`.

@@ -11,4 +11,4 @@ That needs a second numbering, a way to withdraw the copies, and rules for direc
 
 **Fixed,** by [safe mail](../decisions/safe-mail.md#futures). The message leaves at once and waits on its receiver's node, so it needs no second numbering.
 
-**Test.** `test_a_message_behind_a_waiting_put_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`.
+**Test.** `test_a_message_behind_a_waiting_put_outlives_its_senders_host`, in `tests/messages/test_delivery_under_faults.py`.

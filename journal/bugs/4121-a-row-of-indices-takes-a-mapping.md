@@ -9,4 +9,4 @@
 **Given up.** No fetch can tell the two apart. The pivots of a stack of matrices that need no swap have the dtype, shape and bytes of that grid.
 SciPy writes to them, so they need pages that nobody else reads. See [guessing pivots](../decisions/guessing-pivots.md).
 
-**Test.** `test_a_grid_of_indices_takes_no_mapping_of_its_own` in `tests/api/test_guessing_pivots.py` is expected to fail.
+**Test.** `test_a_grid_of_indices_takes_no_mapping_of_its_own` in `tests/fetches/test_fetches.py` is expected to fail.

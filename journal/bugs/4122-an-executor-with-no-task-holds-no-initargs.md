@@ -8,4 +8,4 @@
 
 **Given up.** Nothing was built. Only a search of all the process's objects at each `drop` would find it, or a change to the standard library's class. The error comes at once, and says to keep the handle.
 
-**Test.** `test_an_executor_holds_it_before_its_first_task` in `tests/integrations/test_arguments_of_initializers.py` is expected to fail.
+**Test.** `test_an_executor_holds_it_before_its_first_task` in `tests/pools/test_starts_and_ends.py` is expected to fail.

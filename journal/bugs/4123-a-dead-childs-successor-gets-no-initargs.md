@@ -9,4 +9,4 @@ If the initializer uses it, the pool starts children for ever, as after any init
 
 **Given up.** Holding them for every running pool was built, and caused bug 4162, which needs no fault. A value can't be both freed at its last `drop` and kept for a child that may never start. Keep the handle while the pool runs.
 
-**Test.** `test_a_pool_holds_it_for_the_successor_of_a_child_that_died` in `tests/integrations/test_arguments_of_initializers.py` is expected to fail.
+**Test.** `test_a_pool_holds_it_for_the_successor_of_a_child_that_died` in `tests/pools/test_starts_and_ends.py` is expected to fail.

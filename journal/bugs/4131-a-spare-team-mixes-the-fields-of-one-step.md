@@ -10,6 +10,6 @@ cf8c3f30 mixes such programs too. It is [bug 3418](3418-a-late-rank-with-a-spare
 
 **Given up.** No fix is possible. Rank 0 gives up heat in its first team, and puts salt in its second. Rank 1 never uses its first, and calls in its second. In a correct program it has skipped heat, and gives salt. With a spare it gives heat. The two differ only in the tile's elements. A different `step=` for each call tells them apart. See [a team's identity](../superseded/team-identity.md).
 
-**Test.** `test_a_late_rank_with_a_spare_team_mixes_no_fields_of_one_step` in `tests/api/test_spare_teams_of_late_ranks.py`, an expected failure.
+**Test.** `test_a_late_rank_with_a_spare_team_mixes_no_fields_of_one_step` in `tests/arrays/test_skipped_steps.py`, an expected failure.
 
 **How it ended.** Fixed by [the local rule](../decisions/naming-teams.md), as bug 3418 was. The test is unchanged, but for its mark.

@@ -8,4 +8,4 @@
 
 **Fix.** A plain tile no longer imports `numpy.ma`. If nothing has imported it, no tile is of its type.
 
-**Test.** `tests/api/test_signals_in_first_runs.py` checks that a team's first calls import nothing. It does not send the signal, which must land within microseconds.
+**Test.** `tests/processes/test_signals.py` checks that a team's first calls import nothing. It does not send the signal, which must land within microseconds.

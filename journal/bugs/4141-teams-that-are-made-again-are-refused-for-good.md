@@ -12,7 +12,7 @@ Before that fix, both programs went on after a `Refused`. On cf8c3f30 they go on
 
 **Cause.** The failing rank lets go of its second team unused, so `find_spare`, in `session/teams.rs`, takes that for a spare. The doubt now outlives the new count.
 
-**Given up**, after one attempt. A team that a rank had made before it heard of another's failure was excused: if it was passed over, only that team was refused, and the counts stayed. The first program then ended right, 4 times of 4, and the 120 programs of `test_programs_of_teams.py` mixed nothing. The second program was still refused.
+**Given up**, after one attempt. A team that a rank had made before it heard of another's failure was excused: if it was passed over, only that team was refused, and the counts stayed. The first program then ended right, 4 times of 4, and the 120 programs of `arrays/test_teams_out_of_step.py` mixed nothing. The second program was still refused.
 
 But a program that is refused today got one rank's salt beside another's heat, 3 times of 3. It makes the very calls of the first program. Its last rank's second team is a spare, and after the error that rank goes on to salt while the others go on to heat. Only the tiles' elements differ, so every rule that answers one mixes the other.
 
@@ -22,6 +22,6 @@ To undo the fix of bug 4063 would bring back a wrong answer in a plain loop, whi
 
 The error used to say "connect a new team". It now names what helps: new workers, or the ids in a new order. Making a plan in each team before any run avoids the first program's trouble.
 
-**Test.** The first two tests in `tests/api/test_teams_made_again_after_errors.py` are expected to fail. Beside them are the twin, and the guide's way round.
+**Test.** The first two tests in `tests/arrays/test_teams_ending.py` are expected to fail. Beside them are the twin, and the guide's way round.
 
 **How it ended.** Under [the local rule](../decisions/naming-teams.md), teams that are made again under a new name always work, and both tests now give one for each try. Without a name they are still refused, as the twin must be, and the error says what to do. The guide names every team that it makes again.

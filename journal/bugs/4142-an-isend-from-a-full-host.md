@@ -10,4 +10,4 @@
 
 **Given up.** The fix stays, since the old bug was a hang with no fault, and this is a clear error on a full host, as `send` has. `sendrecv` needs no room. Falling back to a long message would bring that hang back.
 
-**Test.** `test_a_rank_whose_store_is_full_can_isend_small_values`, in `tests/integrations/test_isend_from_a_full_host.py`, is expected to fail.
+**Test.** `test_a_rank_whose_store_is_full_can_isend_small_values`, in `tests/languages/test_mpi.py`, is expected to fail.

@@ -10,6 +10,6 @@
 
 **Given up**, with nothing built. One rank is in a second `plan`, and the other in a run of the first. A correct program does the same, if each rank runs the first plan in one thread and makes the second in another, and one thread on each rank is late. To refuse the one refuses the other. A `step=` for `plan` would not be enough, since ranks in different series of calls compare nothing. With timeouts, the ranks get `Timeout`.
 
-**Test.** `tests/api/test_plans_repeated_after_they_returned.py` is expected to fail.
+**Test.** `tests/arrays/test_repeated_calls.py` is expected to fail.
 
 **How it ended.** Fixed by [one series of calls](../decisions/naming-teams.md) for a team and all its plans. The second `plan` and the run have one number, so the first rank to see the other's message ends the team. The twin, which runs a plan in one thread and makes another in a second, is now refused, and needs two teams. The test is unchanged, but for its mark.

@@ -11,4 +11,4 @@ Among four hosts so do those on the remaining one, whose backups have nowhere el
 
 **Fixed,** by undoing that fix.
 
-**Test.** `test_one_that_waits_for_a_full_host_keeps_no_put_out_of_a_third`, in `tests/faults/test_long_messages.py`.
+**Test.** `test_one_that_waits_for_a_full_host_keeps_no_put_out_of_a_third`, in `tests/messages/test_delivery_under_faults.py`.

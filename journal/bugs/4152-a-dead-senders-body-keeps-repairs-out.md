@@ -11,4 +11,4 @@ The other keeper dies 10 s later, and nine values can't be fetched. Before the f
 
 **Fixed,** by undoing that fix.
 
-**Test.** `test_one_that_waits_for_a_full_host_keeps_no_repair_out`, in `tests/faults/test_long_messages.py`.
+**Test.** `test_one_that_waits_for_a_full_host_keeps_no_repair_out`, in `tests/messages/test_delivery_under_faults.py`.

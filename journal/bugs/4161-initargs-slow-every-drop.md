@@ -10,4 +10,4 @@
 
 **Fix.** The notes are kept by pool. A `drop` asks each pool once, and looks at no handle.
 
-**Test.** `test_a_drop_is_no_slower_for_the_handles_that_a_pool_was_given` in `tests/integrations/test_drops_beside_initializers.py`.
+**Test.** `test_a_drop_is_no_slower_for_the_handles_that_a_pool_was_given` in `tests/pools/test_starts_and_ends.py`.

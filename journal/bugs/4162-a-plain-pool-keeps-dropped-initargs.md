@@ -13,4 +13,4 @@ A put that fitted before the fix of [bug 4022](4022-dropped-initargs-hang-a-pool
 
 **Cost.** The successor of a child that died gets a stand-in, which is [bug 4123](4123-a-dead-childs-successor-gets-no-initargs.md).
 
-**Test.** `test_a_value_that_a_pools_lasting_children_have_dropped_can_be_freed` in `tests/integrations/test_drops_beside_initializers.py`.
+**Test.** `test_a_value_that_a_pools_lasting_children_have_dropped_can_be_freed` in `tests/pools/test_starts_and_ends.py`.

@@ -15,4 +15,4 @@ Tickets that are unspent when the program ends, after a fault or beyond those 5 
 
 **Cost.** Such a task's error comes later, by the time that its tickets take to load.
 
-**Test.** `test_a_program_that_ends_on_the_error_leaves_no_value` in `tests/integrations/test_after_an_unsent_task.py`.
+**Test.** `test_a_program_that_ends_on_the_error_leaves_no_value` in `tests/pools/test_failed_tasks.py`.

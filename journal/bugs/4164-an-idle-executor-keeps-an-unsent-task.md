@@ -10,4 +10,4 @@
 
 **Fix.** That variable does not count while the thread waits for its next item.
 
-**Test.** `test_an_idle_executor_keeps_nothing_of_it` in `tests/integrations/test_after_an_unsent_task.py`.
+**Test.** `test_an_idle_executor_keeps_nothing_of_it` in `tests/pools/test_failed_tasks.py`.

@@ -17,4 +17,4 @@ A repaired copy that comes back later is still discarded: [bug 4103](4103-an-emp
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `a_backup_that_was_emptied_returns_before_its_heir`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `a_backup_that_was_emptied_returns_before_its_heir`, in `tests/membership/test_recovering_the_log.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

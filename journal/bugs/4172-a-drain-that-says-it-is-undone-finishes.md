@@ -11,4 +11,4 @@ Before the fix the command waited, and then reported success.
 
 **Fixed.** Only a drain that has not begun fails for want of a leader. One that has begun waits for a leader, as before.
 
-**Test.** `test_a_drain_that_says_it_is_undone_leaves_the_host_in_use` in `tests/operations/test_drains_whose_leader_returns.py` failed in about half of its runs.
+**Test.** `test_a_drain_that_says_it_is_undone_leaves_the_host_in_use` in `tests/leaving/test_drains.py` failed in about half of its runs.

@@ -10,4 +10,4 @@
 
 **Fixed** with [bug 4172](4172-a-drain-that-says-it-is-undone-finishes.md).
 
-**Test.** `test_a_long_drain_outlasts_a_few_seconds_with_no_leader` in `tests/operations/test_long_drains.py`.
+**Test.** `test_a_long_drain_outlasts_a_few_seconds_with_no_leader` in `tests/leaving/test_drains.py`.

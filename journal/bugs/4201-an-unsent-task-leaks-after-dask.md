@@ -8,4 +8,4 @@
 
 **Fixed.** It passes over that reducer too, which lets any error through.
 
-**Test.** `test_so_they_are_in_a_process_that_has_used_dask`, in `tests/integrations/test_lost_values_in_pools_tasks.py`.
+**Test.** `test_so_they_are_in_a_process_that_has_used_dask`, in `tests/pools/test_lost_arguments.py`.

@@ -11,6 +11,6 @@ It also shows with no fault, if a rank's `plan` times out and the team is given 
 
 **Open.** No fix has been tried. `Ranks::leave` could also end the tag that the unfinished call's plan would have had.
 
-**Test.** `test_a_rank_lets_go_of_the_parts_of_a_plan_that_it_never_got`, in `tests/api/test_parts_of_unmade_plans.py`, is expected to fail.
+**Test.** `test_a_rank_lets_go_of_the_parts_of_a_plan_that_it_never_got`, in `tests/arrays/test_teams_ending.py`, is expected to fail.
 
 **How it ended.** Fixed by [one series of calls](../decisions/naming-teams.md). A plan has no tag of its own any more, so the team's end lets go of every part. The test is unchanged, but for its mark.

@@ -19,7 +19,7 @@ At first only an instruction that had asked for the array got the element. But `
 - Integers and reals need `__int__` and `__float__`. On every handle those caused bug 560. A class that has them only for a single element was tried too, as a model: `pd.isna` of its NaN is false, and true without them. So an error would again become a wrong answer. A model that is also a sequence satisfies pandas, but NumPy then refuses to set a text element from it, which works now.
 - For the rest no fix is possible. NumPy takes such an element exactly only from its own arrays and scalars, or from `bytes`, a tuple or a date, and asks no other object for one.
 
-**Test.** In `tests/integrations/test_numpy.py`, from `test_a_list_of_handles_to_single_elements_is_their_data` to `test_pandas_takes_a_handle_for_its_array`. Those that are marked `not_taken` are expected to fail.
+**Test.** In `tests/values/test_numpy.py`, from `test_a_list_of_handles_to_single_elements_is_their_data` to `test_pandas_takes_a_handle_for_its_array`. Those that are marked `not_taken` are expected to fail.
 
 **Attacked.** A tester reran the case, and saw its tests fail without the fix. Of 2,601 lists of two such handles, with nine dtypes, those of one kind or with no dtype given were compared with the arrays' own, and no result differed, though some raise. But the fix made pandas take every handle for a scalar, so `pd.isna(handle)` was false for an array with NaNs: bug 560.
 
@@ -33,7 +33,7 @@ At first only an instruction that had asked for the array got the element. But `
 
 One case is left in which a handle passes in silence for its element. Handles are compared by identity, so `handle != handle` is False for a NaN.
 
-`test_a_handle_to_nan_does_not_pass_for_a_number`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
+`test_a_handle_to_nan_does_not_pass_for_a_number`, in `tests/values/test_values.py`, is expected to fail.
 
 **Given up.** No fix is possible. `x != x` makes the same call, with the same operands, as `if newest != last:` does when nothing has changed. The reference promises that handles to one value are equal, so that must be False, and must not raise.
 
@@ -45,4 +45,4 @@ one value, and lookups in lists and dicts, fetch nothing.
 For a larger array `handle != handle` was a plain False, which `np.where` spread over every element. Its answer now has the same truth, and raises where NumPy would take it for a mask. It also equals its `bool`, and can be counted by `sum`,
 since `sum(each == handle for each in handles)` meets it by chance. Global arrays, and the stand-ins of pools and Dask, follow the same rule.
 
-The cost is that `(handle == handle) is True` no longer holds for an array. The tests are beside `test_a_handle_to_one_nan_is_not_compared_with_itself`, in `tests/integrations/test_numpy.py`.
+The cost is that `(handle == handle) is True` no longer holds for an array. The tests are beside `test_a_handle_to_one_nan_is_not_compared_with_itself`, in `tests/values/test_numpy.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** `Iprobe` does not see a message that the team has kept. `sendrecv` is two calls, and MPI can't take the first back, so one that is interrupted may have sent.
 
-**Test.** `test_a_signal_loses_no_message_and_puts_no_rank_out_of_step` in `tests/integrations/test_mpi.py`: `wait`, `load` and `send`.
+**Test.** `test_a_signal_loses_no_message_and_puts_no_rank_out_of_step` in `tests/languages/test_mpi.py`: `wait`, `load` and `send`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. 3,000 messages arrived once and in order through 3,872 interruptions by a timer. Four threads that shared `team.recv` got each of 2,000 messages once. No value stayed.

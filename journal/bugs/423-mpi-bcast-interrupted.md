@@ -12,7 +12,7 @@ A signal at the very start was still raised before the rank had taken part (bug 
 
 **Cost.** A thread for each collective that fails. Each collective reads the signals' handlers first, which takes a few microseconds. A rank that is interrupted at the start waits for the others before it raises.
 
-**Test.** `test_a_signal_loses_no_message_and_puts_no_rank_out_of_step` in `tests/integrations/test_mpi.py`: `collectives`, `connect` and `anywhere`. For bug 563 also `test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step` and `test_a_collective_at_the_limit_of_recursion_raises`.
+**Test.** `test_a_signal_loses_no_message_and_puts_no_rank_out_of_step` in `tests/languages/test_mpi.py`: `collectives`, `connect` and `anywhere`. For bug 563 also `test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step` and `test_a_collective_at_the_limit_of_recursion_raises`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. Two signals during each of the four collectives left the ranks in step, and no value behind. But of 1,672 signals in a broadcast's first 100 µs, 241 were raised before the rank had taken part, which the guide denied and a program can't tell: bug 563.
 

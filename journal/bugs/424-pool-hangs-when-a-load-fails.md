@@ -12,7 +12,7 @@ A restart in the middle of one pickle still left tickets for good (bug 561). A p
 
 **Cost.** A pool waits for up to 10 s where it hung, or an executor broke. The stand-in is no instance of `Handle`. If its process ends while the node is still away, its ticket stays, as that of any pickle that was never loaded. Each handle in a plain pickle takes one more look up the stack.
 
-**Test.** For bug 561, `test_a_restart_while_a_result_is_read_leaves_no_ticket`. For the rest, `test_a_child_waits_for_its_node_to_restart`, `test_a_child_whose_node_stays_away_fails_its_tasks`, `test_a_handle_that_cannot_be_loaded_stops_no_pool` and `test_a_result_that_comes_while_the_node_is_away_is_kept` in `tests/integrations/test_pools.py`.
+**Test.** For bug 561, `test_a_restart_while_a_result_is_read_leaves_no_ticket`. For the rest, `test_a_child_waits_for_its_node_to_restart`, `test_a_child_whose_node_stays_away_fails_its_tasks`, `test_a_handle_that_cannot_be_loaded_stops_no_pool` and `test_a_result_that_comes_while_the_node_is_away_is_kept` in `tests/pools/test_pools.py`.
 
 **Attacked.** A tester reran the case, and saw its four tests fail without the fix. Two pools and an executor ran 5,100 tasks while their parent's node was killed three times, with two clear errors, no hang and nothing left. A stand-in raised `BadHandle` in a forked child, and worked in a `put`, a message and another task; `fetch_many` raises `TypeError` for one. A restart between two handles of one pickle voids the first and leaves its ticket: bug 561.
 

@@ -14,7 +14,7 @@ If the scheduler's node can't make the ticket, the worker does, and then tells t
 
 **Cost.** Each batch of shards with handles in it waits for the scheduler, which loads them on a thread, both when it is sent and when it is written. If the scheduler's node is paused, that takes 5 s or more each time. What a killed worker had moved stays until the shuffle is forgotten.
 
-**Test.** `test_an_abandoned_shuffle_leaves_nothing`, `test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing` and `test_a_shuffle_goes_on_without_the_schedulers_node` in `tests/integrations/test_dask.py`. `test_a_nodes_restart_in_a_shuffle_loses_nothing` failed with the first fix, and passes with this one.
+**Test.** `test_an_abandoned_shuffle_leaves_nothing`, `test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing` and `test_a_shuffle_goes_on_without_the_schedulers_node` in `tests/with_dask/test_shuffles.py`. `test_a_nodes_restart_in_a_shuffle_loses_nothing` failed with the first fix, and passes with this one.
 
 **Attacked.** A tester reran the case, and saw its test leave values without the fix, after a cancel and after a kill. A worker that was killed in the middle of a rechunk cost nothing, with or without its node. But a restart of the node alone lost 6 of 16 values, which had all survived before the fix: bug 562.
 

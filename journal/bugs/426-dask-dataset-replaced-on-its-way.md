@@ -10,6 +10,6 @@
 
 **Cost.** A reader that is paused keeps the edition that it asked for.
 
-**Test.** `test_what_the_scheduler_answers_is_held_until_it_has_been_read` in `tests/integrations/test_dask.py`.
+**Test.** `test_what_the_scheduler_answers_is_held_until_it_has_been_read` in `tests/with_dask/test_datasets_and_answers.py`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. Datasets, variables and metadata, with missing and duplicate names, read rightly in processes and in threads, and left nothing.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_request_that_cannot_be_pickled_leaves_nothing` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_request_that_cannot_be_pickled_leaves_nothing` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester reran the case, and saw its test leave a value without the fix. Refused datasets, failing actor calls and puts to a full queue left nothing. A request that is cancelled while it is being sent was only read.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_fork_while_another_thread_makes_or_pickles_a_class` in `tests/api/test_forks_beside_threads.py`.
+**Test.** `test_a_fork_while_another_thread_makes_or_pickles_a_class` in `tests/processes/test_forks_and_exits.py`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. 150 children were forked while two threads made, sent and loaded local dataclasses and enums. Each loaded and sent its own, and none hung.

@@ -15,7 +15,7 @@
 - With `bind(c)` the caller passes the declared rank, and the fetch succeeds. But it then never fills in the pointer's own rank and type, even for one that was declared with `=> null()`. `cshift(p, 1)` of a fetched array stopped the program with "Argument 'DIM' is out of range".
 - With a procedure for each rank, a program that passes on an assumed-rank pointer of its own no longer compiles. Keeping the assumed-rank procedure beside them is refused as ambiguous.
 
-**Test.** `test_an_empty_draft_in_fortran_order_keeps_its_shape` and the expected failure `test_a_fetch_takes_a_pointer_that_is_undefined` in `tests/integrations/test_fortran_forms.py`, and `test_a_fortran_broadcast_in_place` in `tests/integrations/test_mpi.py`.
+**Test.** `test_an_empty_draft_in_fortran_order_keeps_its_shape` and the expected failure `test_a_fetch_takes_a_pointer_that_is_undefined` in `tests/languages/test_fortran_arrays.py`, and `test_a_fortran_broadcast_in_place` in `tests/languages/test_mpi.py`.
 
 **Attacked.** A tester reran the case, of which only the undefined pointer still fails, and saw both tests fail without the fix. Drafts of eight shapes in both orders, with empty and single axes, read rightly in Python. The Fortran change was otherwise only read.
 

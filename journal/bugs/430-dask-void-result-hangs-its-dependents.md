@@ -12,7 +12,7 @@ At first every error did so, which was bug 565. A result that was copied while n
 
 **Cost.** While a worker's node is away, the tasks that need its result wait, until the node is back or that Dask worker is restarted, and `result()` may raise `ConnectionError`. For a void handle, `result()` and `run` give a `LostHandle` where they raised Dask's `TypeError`.
 
-**Test.** `test_a_result_whose_handle_is_void_fails_the_tasks_that_use_it` in `tests/integrations/test_dask.py`. `test_a_dropped_handle_is_refused_when_it_is_scattered_or_published` guards the other half. For bug 565, `test_a_result_that_is_copied_while_no_backup_can_be_made_is_kept`.
+**Test.** `test_a_result_whose_handle_is_void_fails_the_tasks_that_use_it` in `tests/with_dask/test_outages.py`. `test_a_dropped_handle_is_refused_when_it_is_scattered_or_published` guards the other half. For bug 565, `test_a_result_that_is_copied_while_no_backup_can_be_made_is_kept`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. Results that are not carried were passed on rightly with the other node away for up to 50 s, and carried ones with a full store. But a carried result that was copied while no backup could be made became a lasting `LostHandle`, and Dask then dropped the good copy, where before the fix it had asked again: bug 565.
 

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_calls_that_were_left_on_a_closed_loop_hold_up_no_others` in `tests/api/test_aio.py`.
+**Test.** `test_calls_that_were_left_on_a_closed_loop_hold_up_no_others` in `tests/processes/test_aio.py`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. 100 loops were closed with two `recv`s waiting, before or after a message came, and with their tasks collected or not. The next loop got that message each time.

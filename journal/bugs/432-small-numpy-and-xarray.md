@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_fields_that_are_laid_over_a_number_are_kept` and the next in `tests/integrations/test_numpy.py`, and `test_one_element_of_an_array_that_is_transposed_and_chunked` in `tests/integrations/test_xarray.py`.
+**Test.** `test_fields_that_are_laid_over_a_number_are_kept` and the next in `tests/values/test_numpy.py`, and `test_one_element_of_an_array_that_is_transposed_and_chunked` in `tests/values/test_xarray.py`.
 
 **Attacked.** A tester reran the case, and saw its three tests fail without the fix. In 192 trials of rare dtypes in eight forms, a plain array that was put always came back alike. A swapped long double in a message or a ticket still comes back native, with the right numbers. A swapped number with fields laid over it still comes back native and without them, if it is in a subclass or is pickled with gaps, as from NumPy's own pickle.

@@ -17,7 +17,7 @@ A filesystem keeps a short target in the inode. A lease takes under 50 bytes, wh
 While the disk is full, longer records can't be written: a host can't join or be expelled, and a call that changes a name may raise `Unavailable`.
 Only tmpfs was tried. A disk that has no inode left, or a filesystem that needs a free block to make any, still counts as a registry that is down.
 
-**Test.** `test_spilling_leaves_room_for_a_registry_on_the_same_disk` and `test_a_local_cluster_goes_on_though_another_program_fills_its_disk`, in `tests/operations/test_spill_directory.py`. Without its fix, the fetch of each times out.
+**Test.** `test_spilling_leaves_room_for_a_registry_on_the_same_disk` and `test_a_local_cluster_goes_on_though_another_program_fills_its_disk`, in `tests/keeping/test_spill_disks.py`. Without its fix, the fetch of each times out.
 `file.rs` has a test of the links.
 
 **Attacked.** A tester reran the first case, going on although the disk is never quite full: the next put raised `StoreFull`, and the fetch worked. The test fails on the code before the fix. Four nodes then raced for a disk of 64 MiB for 25 s, with values of up to 4.6 MiB: 340 puts were confirmed, 456 refused, and 239 values read back whole. Racing writers took most of the margin for a moment, down to 0.3 MiB of 4, but no host was expelled. By reading, a user's quota is not seen, and leaves no margin.

@@ -13,6 +13,6 @@ A member that the asker has yet to hear of is late.
 
 **Cost.** While views differ, a look takes two more rounds and sends each node a view. `status`, `stats()`, `ls` and `why` raise `Unavailable` if eight views in a row are overtaken so. The questions have changed, in wire version 31.
 
-**Test.** `tests/faults/test_hosts_behind.py`. Without the fix, the restarted host and the third count no value at all. No test has a node that is ahead give up a group.
+**Test.** `tests/membership/test_log.py`. Without the fix, the restarted host and the third count no value at all. No test has a node that is ahead give up a group.
 
 **Attacked.** A tester reran the first case: `status` now counts all 30 values, and never says that none is short while the host is behind, so the script's wait for that runs out. Two of the test's three cases fail on the code before the fix. On five real nodes, through 35 restarts and 22 drains with one or two hosts kept from the registry, each of 6,972 answers by `status` and `ls` counted all 50 values once. Only a node that was being restarted gave an error.

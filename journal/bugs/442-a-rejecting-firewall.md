@@ -16,6 +16,6 @@ The node has the same file, the same registry and the same resets in both. The l
 
 **Cost.** Three more system calls for each connection, and a second descriptor until it is made. If a host's own firewall rejects the port once its node has ended, that node is silent, and waited for as such.
 
-**Test.** `test_a_host_that_is_rejected_takes_itself_for_no_quorum` and `test_a_host_that_is_rejected_founds_no_second_cluster` in `tests/faults/test_firewalls.py`.
+**Test.** `test_a_host_that_is_rejected_takes_itself_for_no_quorum` and `test_a_host_that_is_rejected_founds_no_second_cluster` in `tests/networks/test_detours.py`.
 
 **Attacked.** A tester reran the first case, which passes, and the two tests, which fail on the code before the fix. It also held behind a firewall on the way out, two other kinds of ICMP error, and over IPv6, where the old code founded a second cluster; once the others had really ended, the node started. The argument for giving up on forged resets was only read, and seems sound.

@@ -12,6 +12,6 @@ The order names an address, and must never strike a later node there. So the lau
 
 **Cost.** None.
 
-**Test.** `test_a_death_is_told_again_if_the_other_node_was_paused`, in `tests/operations/test_run.py`, fails without the fix. `test_a_death_is_not_told_again_once_another_node_has_that_address` is beside it.
+**Test.** `test_a_death_is_told_again_if_the_other_node_was_paused`, in `tests/launching/test_run.py`, fails without the fix. `test_a_death_is_not_told_again_once_another_node_has_that_address` is beside it.
 
 **Attacked.** A tester reran the first case, and saw the test fail on the code before the fix. In six more jobs, on one machine and with supervisors, one or two nodes were killed while all the others were paused, cut off from the launcher, or both, for 18 to 40 s. Each death was settled within 20 s of the fault's end, and the published value was read. The guard for a later node at the same address was only read.

@@ -29,7 +29,7 @@ A call-off that has found a third worker reads the record and a lease every 0.4 
 A take-over that raised can still cost the holder its name, which is then free. A holder that does not publish hears of that after up to 0.4 s for each named worker on its host, and until then a `send` to the name may time out.
 The round takes each node two reads every 0.4 s. A `publish` that is refused takes two reads more.
 
-**Test.** `tests/faults/test_late_claims.py`. Four of its tests failed without the rules for a write that nobody calls off.
+**Test.** `tests/names/test_workers_under_faults.py`. Four of its tests failed without the rules for a write that nobody calls off.
 
 **Checks replaced.** `test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing`, as [the list of changes](../runs/test-changes.md#a-name-that-is-given-back) says.
 

@@ -10,6 +10,6 @@
 
 **Cost.** A node has one more kind of request for its launcher. Both are always of one release.
 
-**Test.** `test_a_jobs_registry_lists_names_a_page_at_a_time`, in `tests/operations/test_run.py`, fails without the fix.
+**Test.** `test_a_jobs_registry_lists_names_a_page_at_a_time`, in `tests/launching/test_run.py`, fails without the fix.
 
 **Attacked.** A tester reran the first case on three crowded cores, as far as 160,000 long names: each of 16 listings worked, in at most 4.7 s. The test fails on the code before the fix. Removals between pages were only read, and can't make a page skip a name. Workers' names and leases still come in one answer, but there is only one for each named worker or host.

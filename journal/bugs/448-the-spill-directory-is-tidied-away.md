@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Test.** `test_a_directory_that_was_tidied_away_is_made_again`, in `tests/operations/test_spill_directory.py`, fails without the fix. The test after it has the unmounted disk.
+**Test.** `test_a_directory_that_was_tidied_away_is_made_again`, in `tests/keeping/test_spill_disks.py`, fails without the fix. The test after it has the unmounted disk.
 
 A tester found that a directory which was named by a symbolic link was not made again, since the link dangled. The link is now followed once, at the start. `test_a_directory_that_was_named_by_a_link_is_made_again` fails without that.
 

@@ -10,6 +10,6 @@
 
 **Cost.** One more thread with `--spill-directory`. A warning can outlast a disk's failure, until the host next spills. Hosts that share a disk each count all its room.
 
-**Test.** `test_status_counts_only_the_room_that_a_disk_has` in `tests/operations/test_spilling.py`.
+**Test.** `test_status_counts_only_the_room_that_a_disk_has` in `tests/keeping/test_spill_disks.py`.
 
 **Attacked.** A tester reran the first case, which passes, and the test, which fails on the code before the fix. The warning came and went within 1.5 s as another program filled and freed the disk, stayed away when the directory was removed, and came when the disk was unmounted. A disk that has been made read-only still counts as room until a write to it fails.

@@ -11,6 +11,6 @@ The tickets that a process ends for an earlier worker of its own ([bug 96](096-n
 
 **Cost.** One call for each such ticket and heartbeat, for as long as its keepers are away. If the process ends meanwhile, the ticket stays, as in bug 96.
 
-**Test.** `test_a_ticket_that_is_given_up_while_its_keepers_are_away_ends_when_they_return` in `tests/api/test_unfinished_tickets.py`.
+**Test.** `test_a_ticket_that_is_given_up_while_its_keepers_are_away_ends_when_they_return` in `tests/tickets/test_unfinished_tickets.py`.
 
 **Attacked.** A tester gave up five tickets at a time: before their keepers were expelled, with the maker then closed beside another worker of its process, and with a keeper restarted. All ended when the keepers came back, as did those of 3,000 cancelled calls, and a ticket that the program had been given still loaded. While the keepers were away, the retries for those 3,000 took about half a core of the node and a third of one in the worker. The test fails without the fix.

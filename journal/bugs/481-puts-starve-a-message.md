@@ -11,7 +11,7 @@ A put whose claim lapses times out and is tried again. A message does not, so it
 
 **Cost.** On a full host with such a message waiting, puts and backups wait until it has its room. If it gets no nearer, they wait for up to 5 s in every 30.
 
-**Test.** `test_puts_do_not_take_all_the_room_that_a_message_waits_for` in `tests/api/test_waiting_for_room.py`, whose case with the smaller puts fails without the fix.
+**Test.** `test_puts_do_not_take_all_the_room_that_a_message_waits_for` in `tests/puts/test_waiting_for_room.py`, whose case with the smaller puts fails without the fix.
 `test_a_message_that_gets_no_nearer_to_its_room_lets_puts_go_on` guards the lapse.
 
 **Attacked.** A tester saw the case with the smaller puts fail without the fix, and only read the claim's lapse and renewal. Ten runs of a minute with messages that waited for room, beside kills, expulsions and drains, lost no flushed message. The claim does not hold fetches back, and a stream of those starves a message in the same way (bug 532).

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_dataset_is_held_though_another_was_published_before_attach` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_dataset_is_held_though_another_was_published_before_attach` in `tests/with_dask/test_datasets_and_answers.py`.
 
 **Attacked.** A tester saw its test fail without the fix, and read how handlers are replaced and restored. Nothing else was run.

@@ -10,6 +10,6 @@
 
 **Cost.** In threads, more of each message is searched.
 
-**Test.** `test_in_threads_what_the_scheduler_keeps_has_handles_of_its_own` in `tests/integrations/test_dask.py`.
+**Test.** `test_in_threads_what_the_scheduler_keeps_has_handles_of_its_own` in `tests/with_dask/test_datasets_and_answers.py`.
 
 **Attacked.** A tester saw its test fail without the fix. In threads, queues, variables, metadata, datasets, actors, `run` and a rechunk gave right handles and left nothing, as did objects that can't be pickled.

@@ -8,4 +8,4 @@
 
 **Fix.** Objects of xarray and Dask's arrays are read, and the other lazy kinds are refused. [A stored object does not depend on a file](../decisions/lazy-objects.md) has the options.
 
-**Test.** `tests/integrations/test_lazy_objects.py`. h5py, netCDF4 and Polars are not among the tests' packages, and were tried once.
+**Test.** `tests/values/test_xarray.py`. h5py, netCDF4 and Polars are not among the tests' packages, and were tried once.

@@ -9,4 +9,4 @@
 **Fix.** A view that is not a row of bytes is stored as NumPy's array of it, or refused if NumPy can't read its format. See [buffers](../decisions/lazy-objects.md#buffers).
 A `PickleBuffer` that is put alone is treated alike. Inside an object it is pickle's own mark for raw bytes, and stays so.
 
-**Test.** `test_any_other_buffer_keeps_its_format_and_shape` in `tests/api/test_values.py`.
+**Test.** `test_any_other_buffer_keeps_its_format_and_shape` in `tests/values/test_values.py`.

@@ -24,4 +24,4 @@ The launcher no longer guesses whether it is in a batch job. Ctrl-C is known by 
 
 **Not tried** under a real LSF or PBS, which were not to be had. The tests send what LSF's manuals say, and what we recall of PBS and Flux. Under a real Slurm, USR2, XCPU, QUIT, TERM and ALRM were each sent once to a job's steps, and each job was saved.
 
-**Test.** `tests/operations/test_signals_of_batch_systems.py`.
+**Test.** `tests/launching/test_ends_of_jobs.py`.

@@ -11,4 +11,4 @@ Nothing tells `-1:5` from a deliberate `-7:5` on a field of eight, so that is re
 
 **Elsewhere.** C and Fortran give boxes, and already refused one that starts before the array, in a plan, a `put_global` or a read. So do Python's offsets. An index of a handle or a global array is left as it is: it promises what NumPy gives, and Dask and xarray rely on that.
 
-**Test.** Three cases of `test_every_rank_hears_why_a_tiling_is_refused` in `tests/api/test_teams.py`, and one in `tests/programs/tiles.c`.
+**Test.** Three cases of `test_every_rank_hears_why_a_tiling_is_refused` in `tests/arrays/test_teams.py`, and one in `tests/programs/tiles.c`.

@@ -14,4 +14,4 @@ Of 75 machine-made variants of four files, one was misread in a way that could b
 
 **Left.** A title line such as `Ocean hosts` can't be told from two hosts, so `mpirun` reports that it can't reach them.
 
-**Test.** `tests/operations/test_host_lists.py`.
+**Test.** `tests/launching/test_host_lists.py`.

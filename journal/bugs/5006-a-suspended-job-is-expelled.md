@@ -15,4 +15,4 @@
 
 **Cost.** Workers that are not suspended with the launcher wait for it: those of `moorings up` in other shells, or `srun`'s ranks after Ctrl-Z.
 
-**Test.** `tests/operations/test_suspended_launchers.py`.
+**Test.** `tests/membership/test_suspension.py`.

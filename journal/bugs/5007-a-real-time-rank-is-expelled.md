@@ -16,4 +16,4 @@ It uses the worker's own routine, so a long pause is still recorded and judged. 
 
 **Left.** A node can't read the time of a worker in a PID namespace that it can't see into, and a worker that some other process starves does not run at all. Both are silent as before.
 
-**Test.** `tests/faults/test_starved_heartbeats.py` freezes the thread with `ptrace`, since a real-time thread would take a core from the other tests. The scene with `SCHED_FIFO` itself was run once outside the suite, and passes.
+**Test.** `tests/membership/test_expelling.py` freezes the thread with `ptrace`, since a real-time thread would take a core from the other tests. The scene with `SCHED_FIFO` itself was run once outside the suite, and passes.

@@ -20,7 +20,7 @@ An executor that breaks spends the tickets of the tasks that it fails. Only tick
 The same goes for results that are in the pipe of an executor as it breaks.
 A child that has had no node for 10 s may pass its task's own ticket on to a queue. If the pool is terminated before that task returns, that ticket ends too, and its reader may get `HandleExpired`.
 
-**Test.** `tests/integrations/test_pools_that_end_early.py`. Its first draft stalled each load of a task, to hold the child there. That stalled the parent too, since `terminate` unpickles tasks to empty the pipe.
+**Test.** `tests/pools/test_starts_and_ends.py`. Its first draft stalled each load of a task, to hold the child there. That stalled the parent too, since `terminate` unpickles tasks to empty the pipe.
 
 ## Since
 

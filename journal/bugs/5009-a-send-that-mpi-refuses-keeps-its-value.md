@@ -9,4 +9,4 @@
 **Fix.** Whatever is raised between the making of the ticket and MPI's return cancels it, on a thread, where no signal can stop that. `isend` and `sendrecv` had the same leak, and so had the four collectives when MPI refused the communicator.
 Fortran's send ignored MPI's error under `MPI_ERRORS_RETURN`, and reported success. It now cancels the ticket and refuses.
 
-**Test.** The scenes `refused_by_mpi` and `mixed` of `tests/programs/ranks.py`, in `tests/integrations/test_mpi.py`.
+**Test.** The scenes `refused_by_mpi` and `mixed` of `tests/programs/ranks.py`, in `tests/languages/test_mpi.py`.

@@ -13,4 +13,4 @@ If another thread collected between the call and the subscript, the name was gon
 **The rest of its kind.** Every other `vars` in the package is of a module, of an instance, whose dictionary a collection does not empty while it is
 referred to, or of a class that the caller or the plan holds.
 
-**Test.** `tests/api/test_imports.py` imports every private module while it collects garbage before each instruction. It raises the same `KeyError` at 8aeee3aa, and finds nothing else.
+**Test.** `tests/processes/test_forks_and_exits.py` imports every private module while it collects garbage before each instruction. It raises the same `KeyError` at 8aeee3aa, and finds nothing else.

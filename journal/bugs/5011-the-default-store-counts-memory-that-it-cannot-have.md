@@ -9,4 +9,4 @@
 **Fix.** The default is half of the least of those too. Under a strict limit, memory also counts as short once a tenth of that limit is left.
 The scenes of the last two pass in Debian's 6.1 kernel under QEMU, and CI checks them against files that say so. If other programs use up a strict limit, a node's own allocation can still fail and abort it.
 
-**Tests.** `test_the_default_leaves_out_the_hosts_pool_of_huge_pages` in `tests/operations/test_default_memory.py`, and those of `crates/daemon/src/store/memory.rs`.
+**Tests.** `test_the_default_leaves_out_the_hosts_pool_of_huge_pages` in `tests/keeping/test_memory.py`, and those of `crates/daemon/src/store/memory.rs`.

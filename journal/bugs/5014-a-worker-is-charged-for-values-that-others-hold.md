@@ -18,4 +18,4 @@ Such a worker samples each piece with `mincore` before it writes, and asks for a
 
 If the node does not answer within a second, the worker touches the pages itself. A worker that is moved to another group after it has connected is not noticed.
 
-**Tests.** The bug's scene passes in Debian's 6.1 kernel under QEMU, where it failed before. CI has no control group to give, so `test_a_node_brings_in_the_pages_of_a_worker_in_another_container` in `tests/operations/test_kernels_and_networks.py` checks who maps the pages, and a test in `daemon/store/memory.rs` checks who counts as apart.
+**Tests.** The bug's scene passes in Debian's 6.1 kernel under QEMU, where it failed before. CI has no control group to give, so `test_a_node_brings_in_the_pages_of_a_worker_in_another_container` in `tests/networks/test_kernels_and_networks.py` checks who maps the pages, and a test in `daemon/store/memory.rs` checks who counts as apart.

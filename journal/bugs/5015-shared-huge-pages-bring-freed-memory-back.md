@@ -11,4 +11,4 @@ With `never`, which is the usual setting, the memory went.
 
 To opt out on every host would need no look at the setting. But newer kernels then map even a huge page that exists as small ones, and the usual setting needs no help.
 
-**Tests.** The bug's scene passes in Debian's 6.1 kernel under QEMU. Before, a store with 3 MiB in use took 150 MiB there. CI can't change the setting, so `test_no_mapping_of_a_store_lets_the_kernel_fill_its_holes` in `tests/operations/test_kernels_and_networks.py` shows it to the processes, and checks their mappings' flags.
+**Tests.** The bug's scene passes in Debian's 6.1 kernel under QEMU. Before, a store with 3 MiB in use took 150 MiB there. CI can't change the setting, so `test_no_mapping_of_a_store_lets_the_kernel_fill_its_holes` in `tests/networks/test_kernels_and_networks.py` shows it to the processes, and checks their mappings' flags.

@@ -10,4 +10,4 @@
 
 The winner is not remembered. That would save each new connection its 100 ms, but one lost packet would then move a host to its slower network for good, and connections are pooled anyway.
 
-**Test.** `test_a_name_whose_first_address_drops_packets_is_reached_at_its_second` in `tests/operations/test_kernels_and_networks.py`.
+**Test.** `test_a_name_whose_first_address_drops_packets_is_reached_at_its_second` in `tests/networks/test_kernels_and_networks.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** The nodes' `mpirun` gets `HYDRA_BINDING=none`, as Open MPI's already got `--bind-to none`. It also gets `I_MPI_PIN=off`, since Intel's Hydra pins by default. That one is untried.
 
-**Test.** `test_the_binding_of_a_jobs_ranks_is_not_for_its_nodes`, in `tests/operations/test_host_lists.py`.
+**Test.** `test_the_binding_of_a_jobs_ranks_is_not_for_its_nodes`, in `tests/launching/test_host_lists.py`.

@@ -8,4 +8,4 @@
 
 **Left.** `tmpwatch`, and `find` in a cron job, heed no lock. A successor then fails to start for want of the secret, and says so in its log.
 
-**Test.** `tests/operations/test_notes_of_nodes.py` looks for the lock. The scene with `systemd-tmpfiles` itself was run once outside the suite, and passes.
+**Test.** `tests/membership/test_founding.py` looks for the lock. The scene with `systemd-tmpfiles` itself was run once outside the suite, and passes.

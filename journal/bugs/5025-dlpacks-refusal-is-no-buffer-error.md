@@ -4,4 +4,4 @@
 
 **Fix.** The error is both.
 
-**Test.** `test_dlpack_gives_the_fetched_array` in `tests/api/test_slabs.py`.
+**Test.** `test_dlpack_gives_the_fetched_array` in `tests/fetches/test_slices.py`.

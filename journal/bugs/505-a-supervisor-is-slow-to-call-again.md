@@ -10,7 +10,7 @@
 
 **Cost.** The round trip between a host and the launcher must take under 2 s, as the registry's calls already need.
 
-**Test.** `test_nodes_have_the_registry_soon_after_a_cut_that_dropped_packets`, in `tests/operations/test_run.py`, fails without the fix. So does `test_nodes_have_the_registry_again_though_each_dial_takes_a_second` with only its first form.
+**Test.** `test_nodes_have_the_registry_soon_after_a_cut_that_dropped_packets`, in `tests/launching/test_run.py`, fails without the fix. So does `test_nodes_have_the_registry_again_though_each_dial_takes_a_second` with only its first form.
 
 **Attacked.** A tester saw the test fail on the code before the fix. After cuts of 16, 26 and 40 s, a node had the registry again within 0.6 s. But the fix brought a hang: on a congested link with a round trip of 0.56 s, no supervisor ever reconnects after a cut of 5 s, and every call waits, where the job used to go on (bug 580).
 

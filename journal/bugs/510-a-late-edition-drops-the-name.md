@@ -12,6 +12,6 @@ Also, an edition that a record has discarded no longer counts against its curren
 
 **Cost.** A restore that changes a name asks the members two more questions.
 
-**Test.** Both cases of `test_an_edition_that_was_confirmed_too_late_displaces_no_other` in `tests/faults/test_late_news.py` fail without the fix.
+**Test.** Both cases of `test_an_edition_that_was_confirmed_too_late_displaces_no_other` in `tests/names/test_published_under_faults.py` fail without the fix.
 
 **Attacked.** A tester reran the first case, which passes, and saw both cases of the test fail without the fix. Two loads with two further restores running all the while, one with pauses and kills, had no wrong answer in about 14,000 calls beside 930 restores and 91 losses of the registry. The tester only read the rule about revisions otherwise, and found no way round it.

@@ -8,4 +8,4 @@
 
 **Fix.** A laden host [moves backups](../decisions/overdrafts-and-moves.md) to emptier ones.
 
-**Test.** `test_added_hosts_take_the_backups_that_fill_an_idle_one` in `tests/operations/test_moving_backups.py`.
+**Test.** `test_added_hosts_take_the_backups_that_fill_an_idle_one` in `tests/keeping/test_backups.py`.

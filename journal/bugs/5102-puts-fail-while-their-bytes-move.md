@@ -6,4 +6,4 @@
 
 **Fixed.** No rate is assumed. [A call gives up only when nothing ahead of it has moved](../decisions/one-machine-for-a-call.md). All 32 are saved, in 66 s.
 
-**Tests.** `test_ranks_that_put_at_once_are_all_saved` and the next, in `tests/faults/test_busy_links.py`, and `no_put_fails_while_its_bytes_move`, in `testing/sim/tests/busy_links.rs`.
+**Tests.** `test_ranks_that_put_at_once_are_all_saved` and the next, in `tests/fetches/test_slow_links.py`, and `no_put_fails_while_its_bytes_move`, in `testing/sim/tests/busy_links.rs`.

@@ -7,4 +7,4 @@
 **Fixed.** The caller's host tells the newcomer, which pulls that group first, and says while it moves. None of the 160 lookups raises now.
 They are not yet as quick as was promised: that is [bug 5353](5353-an-awaited-repair-shares-its-links.md).
 
-**Tests.** `test_a_lookup_waits_for_a_repair_that_is_moving`, in `tests/faults/test_busy_links.py`, and `a_ticket_waits_for_the_repair_of_its_own_group_and_no_other`, in `testing/sim/tests/busy_links.rs`.
+**Tests.** `test_a_lookup_waits_for_a_repair_that_is_moving`, in `tests/fetches/test_slow_links.py`, and `a_ticket_waits_for_the_repair_of_its_own_group_and_no_other`, in `testing/sim/tests/busy_links.rs`.

@@ -7,4 +7,4 @@
 **Fixed.** After each 50 ms without a greeting, it asks its own node for the members, and stops waiting for hosts that are not among them. Twelve tries of the race took 0.12 to 0.16 s.
 A scribe that fails to start on a host that stays still costs 15 s.
 
-**Test.** `test_a_save_does_not_wait_for_the_scribe_of_a_host_that_has_left`, in `tests/faults/test_saves_under_faults.py`.
+**Test.** `test_a_save_does_not_wait_for_the_scribe_of_a_host_that_has_left`, in `tests/saves/test_saves_under_faults.py`.

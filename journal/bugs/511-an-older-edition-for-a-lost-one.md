@@ -16,7 +16,7 @@ Bugs [831](831-restarts-forget-that-an-edition-was-published.md) and [833](833-a
 
 **Cost.** A `publish` takes one more round trip to the members. So does a node's first `lookup` or `published` that finds a given `publish` unfinished, and it raises `Unavailable` if no quorum can be told.
 
-**Test.** `test_a_lost_edition_outlives_the_registry_though_an_older_one_is_kept` in `tests/faults/test_late_news.py` fails without the fix.
+**Test.** `test_a_lost_edition_outlives_the_registry_though_an_older_one_is_kept` in `tests/names/test_published_under_faults.py` fails without the fix.
 For bug 604, `test_a_lost_edition_that_was_seen_does_not_give_way_to_an_older_one` in `tests/test_restore_races.py` does, and the three tests in `tests/test_repeated_restores.py` whose names start with `test_a_lost_edition`.
 
 **Attacked.** A tester reran the first case, which passes, and saw the test fail without the fix. By reading, the rule frees no kept edition but one that a confirmed `publish` had replaced. Day 1 still comes back in two cases, three times of three each, as it did before the fix: if day 2 was published while the names were unsettled, and so began a new run (bug 603), and if a reader was given day 2 before its publisher had finished (bug 604).

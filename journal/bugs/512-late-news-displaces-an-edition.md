@@ -11,6 +11,6 @@ Day 2's keepers died, and the registry was emptied. After the restore `lookup` r
 
 **Cost.** A name that is unpublished and published again and again has an entry on each node for each time, until two reviews have passed.
 
-**Test.** `test_a_slow_publisher_makes_nobody_forget_a_later_edition` in `tests/faults/test_late_news.py` fails without the fix.
+**Test.** `test_a_slow_publisher_makes_nobody_forget_a_later_edition` in `tests/names/test_published_under_faults.py` fails without the fix.
 
 **Attacked.** A tester reran the first case, which passes, and saw the test fail without the fix. Of 9,000 lost names all were known after a restore, and exactly the right 5,000 after 4,000 were unpublished and the registry was lost again. The fix brought a new fault, three times of three: a lost edition that was replaced while the names were unsettled stays remembered, and a restore brings its name back after an `unpublish` (bug 601).

@@ -14,7 +14,7 @@ The rule of [bug 516](516-a-failed-publish-comes-back.md) mends both. A removal 
 
 **Cost.** An `unpublish` that timed out across a restore now removes the name when its node goes on, as [the promises](../../docs/reference/promises.md) allow. So the first case no longer shows day 1 in between.
 
-**Test.** `test_an_unpublish_that_timed_out_is_not_left_to_a_later_restore` and `test_a_restore_carries_out_no_unpublish_whose_node_has_died` in `tests/faults/test_late_news.py` fail without the fix. The second's case of an emptied registry fails without that rule.
+**Test.** `test_an_unpublish_that_timed_out_is_not_left_to_a_later_restore` and `test_a_restore_carries_out_no_unpublish_whose_node_has_died` in `tests/names/test_published_under_faults.py` fail without the fix. The second's case of an emptied registry fails without that rule.
 So does `test_an_unpublish_that_a_backup_undid_stays_undone` in `tests/test_repeated_restores.py`, with and without a host that joins.
 `a_removal_that_came_to_nothing_is_dropped_by_the_second_review` is in `crates/protocol/src/published/news.rs`.
 

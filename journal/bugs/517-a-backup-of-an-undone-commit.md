@@ -14,7 +14,7 @@ The rule of [bug 516](516-a-failed-publish-comes-back.md) mends that: the first 
 
 **Cost.** That of bug 516.
 
-**Test.** `test_a_backup_of_a_commit_that_was_undone_drops_no_checkpoint` in `tests/faults/test_late_news.py` fails without the fix.
+**Test.** `test_a_backup_of_a_commit_that_was_undone_drops_no_checkpoint` in `tests/names/test_published_under_faults.py` fails without the fix.
 For bug 602, `test_a_backup_of_an_undone_commit_whose_keeper_died_drops_nothing` in `tests/test_restore_races.py` does, and in `tests/test_repeated_restores.py`,
 `test_a_backup_of_a_commit_that_no_restore_knew_of_drops_nothing` and `test_a_backup_of_a_first_commit_that_no_restore_knew_of_brings_no_name`.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The launcher [salvages the names](../decisions/jobs-that-are-only-salvaged.md) first, through any host that answers, and then goes on trying.
 
-**Test.** `tests/faults/test_salvaged_jobs.py`.
+**Test.** `tests/saves/test_salvage.py`.

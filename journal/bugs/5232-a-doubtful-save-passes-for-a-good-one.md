@@ -9,4 +9,4 @@ A program that publishes `ocean` and then `ice` could get them from two steps. T
 
 **Fix.** It is [salvaged](../decisions/jobs-that-are-only-salvaged.md), and the next job is refused until somebody has chosen.
 
-**Test.** `tests/faults/test_salvaged_jobs.py`.
+**Test.** `tests/saves/test_salvage.py`.

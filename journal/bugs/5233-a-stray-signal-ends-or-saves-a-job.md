@@ -8,4 +8,4 @@ So was a model that died of its own `alarm()` or real-time timer.
 **Fix.** SIGURG is passed on, but counts only if the command catches it, or ends within a second of it. That keeps LSF's `-wa URG`.
 A command's death counts by itself only for signals that no timer of its own sends. SIGALRM and the real-time signals still count when the launcher or a supervisor gets them, and they ended the released launcher too.
 
-**Test.** `tests/operations/test_signals_of_batch_systems.py`.
+**Test.** `tests/launching/test_ends_of_jobs.py`.

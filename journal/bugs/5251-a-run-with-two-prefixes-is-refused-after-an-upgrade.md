@@ -9,4 +9,4 @@ If the last release had written that directory, the new one refused to start a t
 
 **Fix.** It is judged name by name. The maker's later save must cover the name, or else the ancestry can only come from a load of this very save. And a name that loads were already leaving out raises no new doubt. What a save removes has not changed.
 
-**Test.** `tests/api/test_saves_in_doubt.py`, with a directory that the last release wrote.
+**Test.** `tests/saves/test_lineage.py`, with a directory that the last release wrote.

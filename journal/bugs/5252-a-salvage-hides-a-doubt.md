@@ -7,4 +7,4 @@ If the hosts that were left out had come back frozen, they answered, so it did n
 
 **Fix.** The command asks for the status meanwhile, and warns of a doubt and of each frozen node. It still writes the save, since that is when one is most wanted.
 
-**Test.** `test_it_says_when_the_names_are_in_doubt` and `test_a_member_salvages_from_a_frozen_node_which_stays_frozen`, in `tests/faults/test_salvage.py`.
+**Test.** `test_it_says_when_the_names_are_in_doubt` and `test_a_member_salvages_from_a_frozen_node_which_stays_frozen`, in `tests/saves/test_salvage.py`.

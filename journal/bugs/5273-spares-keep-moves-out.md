@@ -10,4 +10,4 @@ In the same way a host that could not overdraw for a repair found nowhere to mov
 **Fix.** A giver that is overdrawn, or has a put waiting, may offer a group to a host that must evict for it, after those that need not. A giver that is only laden still costs nobody a spare.
 A taker whose own put waits has nothing left to evict, and refuses. So a cluster in which every host waits for room starts no more moves than before.
 
-**Test.** `test_copies_that_a_host_has_only_fetched_make_way_for_a_full_hosts_backups`, in `tests/operations/test_moving_backups.py`.
+**Test.** `test_copies_that_a_host_has_only_fetched_make_way_for_a_full_hosts_backups`, in `tests/keeping/test_backups.py`.

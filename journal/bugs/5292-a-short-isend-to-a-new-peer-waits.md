@@ -8,4 +8,4 @@
 
 **How it ended.** Fixed by [the thread that keeps an `isend` moving](../decisions/moving-isends.md). Below `MPI_THREAD_MULTIPLE` it remains, as part of bug 4081.
 
-**Test.** `test_and_if_it_is_the_first_message_between_two_ranks`, in `tests/integrations/test_isend_before_a_plan.py`.
+**Test.** `test_and_if_it_is_the_first_message_between_two_ranks`, in `tests/languages/test_mpi.py`.

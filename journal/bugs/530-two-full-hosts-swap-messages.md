@@ -10,7 +10,7 @@
 
 **Cost.** The only copy of a carried value can be outside the store, until its message has room. No format changed.
 
-**Test.** `test_two_hosts_swap_messages_that_nearly_fill_them` in `tests/api/test_waiting_for_room.py`. Its case with stores of 4 MiB fails without the fix.
+**Test.** `test_two_hosts_swap_messages_that_nearly_fill_them` in `tests/puts/test_waiting_for_room.py`. Its case with stores of 4 MiB fails without the fix.
 
 **Still open.** A host takes only 32 MiB of enclosures beside its store. If neither message fits even when that much has left each sender, both wait until a worker makes room. The test's case with stores of 80 MiB shows it, and is expected to fail.
 By reading, that includes a case that ended before bug 342's fix: messages of over 32 MiB but under a quarter of the store, between hosts that held fetches have taken beyond their size.
@@ -23,4 +23,4 @@ That fix stays, since what it mended could happen with far fewer values. Untried
 **Attacked again.** A tester reran the three forms of the first script, which pass, and saw both tests fail without the fix. Rings, a scatter and three hosts that all send to all ended with the right bytes, the ring and the three also with a host paused. Two loads beside kills, expulsions and drains lost none of 2,309 messages.
 But four or five nearly full hosts that all send to all still wait for ever (bug 840). And what is set aside does not count against later fetches, so a node that owed one small value to a paused peer reached 4.5 times `--memory`, where it had been 2.6 (bug 841).
 
-**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.
+**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/puts/test_waiting_for_room.py`.

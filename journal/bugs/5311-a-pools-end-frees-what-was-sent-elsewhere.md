@@ -21,5 +21,5 @@ A claim is a result of no job to a `Pool`. For an executor it loads as `None`, s
 
 **Cost.** The stand-in of a child that is killed keeps its value, as it did before either fix, and as any killed process's does.
 
-**Test.** In `tests/integrations/test_pools_that_end_early.py`, `test_what_a_pools_generator_sends_elsewhere_holds` and `test_a_ticket_that_a_child_with_no_node_has_passed_on_holds`.
+**Test.** In `tests/pools/test_starts_and_ends.py`, `test_what_a_pools_generator_sends_elsewhere_holds` and `test_a_ticket_that_a_child_with_no_node_has_passed_on_holds`.
 The first passed without the fix in its first draft. It waited 1.5 s, and the handle of an ended ticket lingers for 3 s.

@@ -11,4 +11,4 @@
 **Beside it.** `[each for each in handles if each != done]` raised `HandleDropped` if `done` was a dropped handle to a number, since the comparison fetched it. A dropped handle has no element, so it is now simply equal to itself.
 Whoever goes on to use it as an element gets that error there.
 
-**Test.** In `tests/integrations/test_numpy.py`, `test_a_column_of_comparisons_with_a_handle_selects_no_wrong_rows` and `test_a_dropped_handle_can_be_filtered_out_of_a_list`.
+**Test.** In `tests/values/test_numpy.py`, `test_a_column_of_comparisons_with_a_handle_selects_no_wrong_rows` and `test_a_dropped_handle_can_be_filtered_out_of_a_list`.

@@ -8,4 +8,4 @@
 
 **Fix.** The mark is `).`, the pickle of an empty tuple. They read that as a layout with no shape, which is what a text had. A new version of the format would have shut them out of whole saves, for nothing.
 
-**Test.** `tests/saves/version-3-texts` is a stored sample, which `tests/api/test_saves.py` opens. Another test there unpickles the mark. The build of 8aeee3aa fetched all three of its texts.
+**Test.** `tests/saves/version-3-texts` is a stored sample, which `tests/saves/test_saves.py` opens. Another test there unpickles the mark. The build of 8aeee3aa fetched all three of its texts.

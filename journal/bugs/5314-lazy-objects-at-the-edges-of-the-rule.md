@@ -10,4 +10,4 @@
 
 A store of Zarr's, and fsspec's files and mappers, are still stored as the places that they name. The guide says so.
 
-**Test.** `tests/integrations/test_lazy_objects.py`.
+**Test.** `tests/values/test_xarray.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A node that does not stay counts its deposits as undelivered mail. A live sender moves them to another deputy, and of two that have the same mail it now keeps the one that stays. With no other third host, the wait lasts until the receiver answers or is expelled, as for the node's own mail.
 
-**Test.** `test_a_deputy_leaves_only_once_it_has_forwarded_a_dead_hosts_mail` and the next, in `tests/faults/test_deputies.py`.
+**Test.** `test_a_deputy_leaves_only_once_it_has_forwarded_a_dead_hosts_mail` and the next, in `tests/messages/test_delivery_under_faults.py`.

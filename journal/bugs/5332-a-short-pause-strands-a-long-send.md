@@ -8,4 +8,4 @@
 
 **Fix.** The put gets 2 s and as long as the send has lasted, and then the receiver's host is tried again. That doubles, so a put that is only slow still ends. No failure of the put for want of room or hosts reaches the caller before its own timeout.
 
-**Test.** `test_one_that_cannot_be_put_is_sent_once_its_paused_host_is_back` in `tests/faults/test_long_messages.py`.
+**Test.** `test_one_that_cannot_be_put_is_sent_once_its_paused_host_is_back` in `tests/messages/test_delivery_under_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A finalizer of `multiprocessing` waits for the mail, after the others. It is made again after the fork server's child has loaded its arguments, which can connect.
 
-**Test.** `test_a_host_may_die_as_soon_as_a_forked_sender_has_ended` in `tests/faults/test_unflushed_messages.py`.
+**Test.** `test_a_host_may_die_as_soon_as_a_forked_sender_has_ended` in `tests/messages/test_delivery_under_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That wait gets the 100 ms of grace that a long send has.
 
-**Test.** `test_a_ticket_with_no_handles_may_be_given_no_time_after_a_send` in `tests/faults/test_unflushed_messages.py`.
+**Test.** `test_a_ticket_with_no_handles_may_be_given_no_time_after_a_send` in `tests/messages/test_delivery_under_faults.py`.

@@ -7,4 +7,4 @@ the twentieth ends within milliseconds of the put. Now and then the failure fell
 
 **Fixed.** The second put has gone. The tries of a call share one put, and its end is the call's, whenever that comes. So a repeated call does what one with no timeout would.
 
-**Test.** `test_it_raises_as_soon_if_its_put_fails_between_two_tries`, in `tests/api/test_teams_with_full_backups.py`. The first test is as it was.
+**Test.** `test_it_raises_as_soon_if_its_put_fails_between_two_tries`, in `tests/arrays/test_repeated_calls.py`. The first test is as it was.

@@ -12,7 +12,7 @@ A pull that is under way still starts over. The copy is served again if it becom
 
 **Cost.** None. It is a spare, and is evicted like any other.
 
-**Test.** `test_a_newcomer_keeps_its_own_copy_of_a_lost_value` and `test_it_serves_that_copy_to_no_other_host`, in `tests/operations/test_spilling.py`, fail without the fix.
+**Test.** `test_a_newcomer_keeps_its_own_copy_of_a_lost_value` and `test_it_serves_that_copy_to_no_other_host`, in `tests/keeping/test_spilling.py`, fail without the fix.
 
 **Attacked.** A tester reran the case, which passes, and saw both tests fail without the fix. In eleven variants, with the owner killed, restarted or paused, and the newcomer pressed for room, drained or expelled, no other host ever got a value that had been called lost, and nothing was left. Its own worker could read it in all but two, in which the spare was evicted or its host expelled.
 But if the damage has not been found yet, a newcomer still discards the last good bytes when it had once spilled them, or has no room to keep them (bug 842).

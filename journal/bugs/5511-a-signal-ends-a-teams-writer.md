@@ -8,4 +8,4 @@
 
 **Fix.** `collective` passes on an exception that came from a signal's handler, as the Python part always did.
 
-**Test.** `test_a_signal_while_rank_0s_values_are_pickled_only_interrupts_the_write` in `tests/api/test_team_writers.py`. It fails on the old code.
+**Test.** `test_a_signal_while_rank_0s_values_are_pickled_only_interrupts_the_write` in `tests/streams/test_team_writers.py`. It fails on the old code.

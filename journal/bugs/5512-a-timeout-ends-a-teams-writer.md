@@ -8,4 +8,4 @@
 
 **Fix.** An error that may pass leaves before the call is entered.
 
-**Test.** `test_a_write_that_timed_out_while_it_took_another_workers_handle_is_repeated` in `tests/api/test_team_writers.py`. It fails on the old code.
+**Test.** `test_a_write_that_timed_out_while_it_took_another_workers_handle_is_repeated` in `tests/streams/test_team_writers.py`. It fails on the old code.

@@ -8,4 +8,4 @@
 
 **Fix.** Their checksum is among the arguments that a repeat must give again. So a value such as the time of day must be worked out once, outside the loop that repeats.
 
-**Test.** `test_a_rank_with_no_tile_can_not_give_its_next_values_as_a_repeat` in `tests/api/test_team_writers.py`. It fails on the old code.
+**Test.** `test_a_rank_with_no_tile_can_not_give_its_next_values_as_a_repeat` in `tests/streams/test_team_writers.py`. It fails on the old code.

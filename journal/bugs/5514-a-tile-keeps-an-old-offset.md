@@ -8,4 +8,4 @@
 
 **Fix.** Only tuples of `int` and `numpy.intp` are keys. Others are checked at every step.
 
-**Test.** `test_an_offset_that_changes_in_place_moves_its_tile` in `tests/api/test_team_writers.py`. It fails on the old code.
+**Test.** `test_an_offset_that_changes_in_place_moves_its_tile` in `tests/streams/test_team_writers.py`. It fails on the old code.

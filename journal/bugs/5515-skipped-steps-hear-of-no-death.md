@@ -8,4 +8,4 @@
 
 **Fix.** Every `write` reads it, and only one that has something to send waits.
 
-**Test.** `test_a_rank_that_is_skipping_old_steps_hears_of_a_death` in `tests/api/test_team_writers.py`. It fails on the old code.
+**Test.** `test_a_rank_that_is_skipping_old_steps_hears_of_a_death` in `tests/streams/test_team_writers.py`. It fails on the old code.

@@ -8,4 +8,4 @@
 
 **Fix.** Such an append stays in line after any failure. Each call tries it again, and raises until it is added. A first fix kept it only after failures that may pass, which still let one thread's `flush` return after another had been given a refusal. Failing the writer for good would also have been true, but would turn each recovery into a death.
 
-**Test.** `test_an_append_that_goes_on_outlasts_doubt` and the test before it, in `tests/faults/test_streams.py`.
+**Test.** `test_an_append_that_goes_on_outlasts_doubt` and the test before it, in `tests/streams/test_streams_under_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The reader keeps each `done` that has been sent, as a writer keeps its appends. Its next `read` or `done` first hears the outcome. If that is a failure, it gives the item back and raises.
 
-**Test.** `test_a_done_whose_caller_gives_up_goes_on_and_the_next_read_has_its_state` in `tests/faults/test_streams.py`.
+**Test.** `test_a_done_whose_caller_gives_up_goes_on_and_the_next_read_has_its_state` in `tests/streams/test_streams_under_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Calls take their turns in order, and none works on an append whose caller is still waiting. One that times out before its turn takes its append back. That removed the passing of outcomes between threads.
 
-**Test.** `test_threads_that_time_out_at_a_full_stream_add_nothing` in `tests/api/test_streams.py`.
+**Test.** `test_threads_that_time_out_at_a_full_stream_add_nothing` in `tests/streams/test_streams.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A cursor's loan counts as seen when the program first uses its item. One that is dropped before that was never read. A `try` around the remaining code would only have made the gap smaller. Plots are as before, since one may read merely to wait.
 
-**Test.** `test_an_item_that_never_reached_its_program_was_never_read` in `tests/api/test_streams.py`.
+**Test.** `test_an_item_that_never_reached_its_program_was_never_read` in `tests/streams/test_streams.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The salvage has an exit code for that. The launcher then ends at once with 125, and names the cause. Writing an ordinary save without the streams was rejected: the next job would go on from it in silence, with its readers' states and the undone items gone.
 
-**Test.** `test_a_job_that_leaves_a_stream_says_so_and_salvages_its_other_names` and the test after it, in `tests/api/test_streams.py`.
+**Test.** `test_a_job_that_leaves_a_stream_says_so_and_salvages_its_other_names` and the test after it, in `tests/streams/test_streams.py`.

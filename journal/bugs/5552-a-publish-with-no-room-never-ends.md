@@ -9,4 +9,4 @@ The simulator's driver has only the first way, so forty layouts of this kind all
 
 **Fixed.** Both ways go through `Repairs::refuse`. The call raises `Unavailable` after 22 s.
 
-**Test.** `test_a_publish_ends_though_small_hosts_copy_a_little_in_turn`, in `tests/faults/test_busy_links.py`.
+**Test.** `test_a_publish_ends_though_small_hosts_copy_a_little_in_turn`, in `tests/fetches/test_slow_links.py`.

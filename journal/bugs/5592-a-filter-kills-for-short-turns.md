@@ -10,4 +10,4 @@
 
 **Cost.** One more system call in a put. Most containers have a filter, and so lose what [short turns](../decisions/fewer-hops.md) gain, which is about a tenth of the p99 on a crowded host.
 
-**Test.** `test_a_worker_and_its_node_run_under_a_filter_that_kills_for_sched_setattr` in `tests/operations/test_spelling.py`. It fails on the old code.
+**Test.** `test_a_worker_and_its_node_run_under_a_filter_that_kills_for_sched_setattr` in `tests/launching/test_settings.py`. It fails on the old code.

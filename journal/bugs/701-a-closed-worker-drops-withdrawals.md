@@ -10,6 +10,6 @@
 
 **Cost.** Some tickets are cancelled twice.
 
-**Test.** `test_a_worker_that_is_closed_passes_on_the_withdrawals_that_its_node_has_not_made` in `tests/api/test_unfinished_tickets.py`.
+**Test.** `test_a_worker_that_is_closed_passes_on_the_withdrawals_that_its_node_has_not_made` in `tests/tickets/test_unfinished_tickets.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the four new test cases fail on the code before the fix. Workers were closed 2,831 times while other threads made and loaded tickets. All 18,521 tickets that `dumps` had returned could be loaded, the 2,828 whose first load the close had refused among them, and nothing stayed. No node died in that run.

@@ -11,6 +11,6 @@ So a load that was kept is always in the ring or in the notes, and nothing waits
 
 **Cost.** Each worker and its node map 16 MiB more of addresses, which take memory only as they are used. That is version 19 of what they say.
 
-**Test.** `test_a_load_that_returned_is_final_though_its_process_dies_with_a_full_ring` in `tests/api/test_tickets.py`.
+**Test.** `test_a_load_that_returned_is_final_though_its_process_dies_with_a_full_ring` in `tests/tickets/test_tickets.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the new test fail on the code before the fix. A child loaded 40,000 handles, its node was paused as the load ended, and it was killed: nothing stayed, with or without another call between the loads. With 1,150,000 handles and a call between each two, which is beyond the notes, their value was still stored 40 s later. So the limit does break P5 and P50, in one run of eight minutes that was not repeated.

@@ -10,6 +10,6 @@
 
 **Cost.** Those calls raise where they gave or stored a stand-in.
 
-**Test.** `test_a_lost_handle_is_not_saved_in_place_of_its_value` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_lost_handle_is_not_saved_in_place_of_its_value` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the new test fail on the code before the fix. Of about 30 uses of a late stand-in, on eight values, all but iteration, `str` and `dropped` gave what a real handle gives (bug 895). Picklers other than those of the test were only read.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a handle is no instance of `Handle`, and raises if it is used while the fault lasts. If its process ends meanwhile, the open ticket stays, as that of any pickle that was never loaded.
 
-**Test.** `test_data_that_is_scattered_while_its_receivers_node_is_away_is_kept` and `test_a_task_that_comes_while_the_schedulers_node_is_away_keeps_its_argument` in `tests/integrations/test_dask.py`.
+**Test.** `test_data_that_is_scattered_while_its_receivers_node_is_away_is_kept` and `test_a_task_that_comes_while_the_schedulers_node_is_away_keeps_its_argument` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the four new test cases fail on the code before the fix. Data was scattered during six outages, spilled, returned by tasks and copied: all 60 reads were right, and nothing stayed. The ticket stayed for good if the Dask worker was killed during the outage (bug 890), and reads of a variable, metadata or a dataset gave a stand-in that held nothing (bug 891). Copying such data during a second outage left tickets (bug 892), and a stand-in could be iterated (bug 895).

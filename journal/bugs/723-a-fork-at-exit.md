@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_child_that_is_forked_at_exit_keeps_its_array` in `tests/api/test_forks_beside_threads.py` fails without the fix.
+**Test.** `test_a_child_that_is_forked_at_exit_keeps_its_array` in `tests/processes/test_forks_and_exits.py` fails without the fix.
 
 **Attacked.** A tester reran the case, and the child's array stayed as it was. So it did when the fork came from a library destructor, or from a thread's key destructor, both of which read another value's bytes on the code before the fix. The new test itself was only read.

@@ -11,6 +11,6 @@ There were two relatives. A frame's tag was replaced, and so freed, in the same 
 
 **Cost.** A debugger's trace function may stay alive after it has been removed, until the thread's next loads or its end.
 
-**Test.** `tests/api/test_finalizers.py` has the collection come at each allocation in turn.
+**Test.** `tests/handoffs/test_exchange.py` has the collection come at each allocation in turn.
 
 **Attacked.** A tester reran the script that first showed it, which passes. On the code before the fix, two of the three new test cases crash, and "loads with no frame" passes. Then 6,900 loads, each with a finalizer that loaded and sent, ran on Python 3.11 with collections at random allocations, in one thread and in four, one of them traced: no error, and nothing stayed. Later versions of Python were not tried.

@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that.
 
-**Test.** `test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw both cases of its test fail on the code before the fix. The rest is on the page of bug 781.

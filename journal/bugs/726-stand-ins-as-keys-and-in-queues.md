@@ -10,6 +10,6 @@
 
 **Cost.** Such a `get` or `recv` waits for up to 10 s for a node that is away, whatever its timeout. A handle that can't be loaded, even one that has expired, raises when it is used and not when it is taken.
 
-**Test.** `test_a_stand_in_is_found_as_a_key` and `test_an_item_that_is_taken_while_the_node_is_away_is_kept` in `tests/integrations/test_pools.py`.
+**Test.** `test_a_stand_in_is_found_as_a_key` and `test_an_item_that_is_taken_while_the_node_is_away_is_kept` in `tests/pools/test_pools.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the three new test cases fail on the code before the fix. A consumer took 150 items from a queue while its node was killed five times: all were right, and nothing stayed. A signal's handler that runs while the program waits in `get` is taken for the queue's own read, so an expired pickle gave it a stand-in and no error (noted with bug 895). Managers were only read.

@@ -10,6 +10,6 @@
 
 **Cost.** One load for each such anchor.
 
-**Test.** `test_data_that_is_scattered_to_a_worker_that_was_expelled_is_held` in `tests/integrations/test_dask.py`.
+**Test.** `test_data_that_is_scattered_to_a_worker_that_was_expelled_is_held` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the new test fail on the code before the fix. Six restarts of a Dask worker's node, with spills before and after each, gave 60 right reads and left nothing, though each round had new values. The branch in which the old copy is gone was only read.

@@ -11,6 +11,6 @@ Where a copied function has it as a global, it is copied as before, like the oth
 
 **Cost.** Such a body is a little longer, and takes longer to pickle.
 
-**Test.** `test_a_scripts_function_goes_by_name_whatever_goes_with_it` and `test_and_so_does_that_of_a_spawned_child` in `tests/integrations/test_notebooks.py`.
+**Test.** `test_a_scripts_function_goes_by_name_whatever_goes_with_it` and `test_and_so_does_that_of_a_spawned_child` in `tests/notebooks/test_functions.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the three new test cases fail on the code before the fix. Fifteen kinds of callable went beside a lambda, by `send` and `put`, under three start methods. Fourteen were the receiver's own, but a class method still used the sender's globals (bug 893). That a lambda's copy of its globals includes a script's function is what the guide promises, and plain pickle gives no other answer, since it refuses a lambda.

@@ -10,6 +10,6 @@
 
 **Cost.** None beyond those.
 
-**Test.** `test_a_result_that_is_copied_while_its_keepers_are_paused_is_kept` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_result_that_is_copied_while_its_keepers_are_paused_is_kept` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester reran the script that first showed it, which passes, and saw the new test fail on the code before the fix. A task that the scheduler sent while both keepers of its argument were paused for 10 s read it rightly afterwards, in one run. With Dask in threads, another passing error still made a lasting stand-in (bug 894).

@@ -12,6 +12,6 @@ A restore that leaves hosts out looks again once it has heard the members, and b
 
 **Cost.** An interrupted `restore --without` must be given again.
 
-**Test.** All five cases in `tests/faults/test_late_commands.py` fail without the fix.
+**Test.** All five cases in `tests/membership/test_expelling.py` fail without the fix.
 
 **Attacked.** A tester reran the first case, which passes, and saw the five tests fail without the fix. A `restore --without` that was killed at five of its requests, on a sound registry and on an emptied one, expelled nobody (10 of 10), and an `unpublish` killed at each of seven spared a newer checkpoint. But it still sends its commit if the hang-up is first noticed just before that, and after a conflict it so removed a newer checkpoint, four times of four (bug 834). `cancel` and `drain` were not attacked.

@@ -20,7 +20,7 @@ In two such restarts since, with over 1,000 stalled links each, nobody was shut 
 Puts raise `NotSaved` if the only possible backup is shut off, and so do those of a shut-off host once its groups have moved. A sound host whose only peers are shut off can't tell whose fault it is, and takes itself for shut off too.
 A false alarm costs copying.
 
-**Test.** `tests/faults/test_shut_off_hosts.py`: the tests of a closed port, a drain and a put fail without the fix. In `crates/protocol/tests/unreadable.rs`, `a_backup_that_is_shut_off_is_replaced_before_an_owner_that_is_drained` and `a_node_that_joins_is_told_who_is_shut_off`.
+**Test.** `tests/networks/test_shut_off_hosts.py`: the tests of a closed port, a drain and a put fail without the fix. In `crates/protocol/tests/unreadable.rs`, `a_backup_that_is_shut_off_is_replaced_before_an_owner_that_is_drained` and `a_node_that_joins_is_told_who_is_shut_off`.
 
 **Second fix.** The verdict takes 3 to 9 s, and the copying follows. If the other keeper died or finished a drain before then, the values were only on a host that couldn't serve them, and were lost if it was restarted to correct `--advertise`.
 Now a puller whose dial fails asks the keeper, on their link, to dial it, and pulls on the connection that the keeper dials (`transport/reversal.rs`). So fetches, puts and repairs work wherever a connection opens one way or the other.

@@ -12,6 +12,6 @@ So was one that only lacked the registry, which is [bug 864](864-a-namesake-stri
 
 **Cost.** A node joins 2 s later after its machine has booted, or on a new machine with an old address. The view has one more number for each host, in wire version 32.
 
-**Test.** Both cases of `test_a_namesake_that_finds_only_itself_at_a_members_address_leaves_it_alone` in `tests/faults/test_expelling.py` fail without the fix.
+**Test.** Both cases of `test_a_namesake_that_finds_only_itself_at_a_members_address_leaves_it_alone` in `tests/membership/test_expelling.py` fail without the fix.
 
 **Attacked.** A tester reran the case on hosts in network namespaces: both namesakes exited, and all 60 values were fetched. So it went in 18 runs in which etcd hung for everybody, for 1.2 to 4 s, and both new tests fail on the code before the fix. But members that lack etcd for 4 s are still struck, though they answer their peers, and 20 of 60 values were lost in three runs of three (bug 864). By reading, a virtual machine that is cloned while it runs has its original's seat.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_new_owner_counts_no_holders_while_a_member_has_yet_to_report` in `tests/operations/test_watching.py` fails without the fix.
+**Test.** `test_a_new_owner_counts_no_holders_while_a_member_has_yet_to_report` in `tests/watching/test_page_and_metrics.py` fails without the fix.
 
 **Attacked.** A tester reran the case, which now shows no count, and saw the test fail without the fix. In two runs, 24 askers made 2,645 `why` commands on one node, through 38 pauses of the other five hosts, one or two at a time. Each either listed the holder or warned that there may be more, as 107 did, and seven failed with an error.

@@ -14,6 +14,6 @@ So a host that loses the mourner too, as by a power cut or a SIGKILL to all of i
 
 **Cost.** One more Python process on each host of a job.
 
-**Test.** `test_a_node_that_ends_with_its_supervisor_is_said_to_be_dead`, in `tests/operations/test_run.py`, fails without the fix for both signals. `test_a_node_that_outlives_its_supervisor_is_not_yet_said_to_be_dead` is beside it.
+**Test.** `test_a_node_that_ends_with_its_supervisor_is_said_to_be_dead`, in `tests/launching/test_run.py`, fails without the fix for both signals. `test_a_node_that_outlives_its_supervisor_is_not_yet_said_to_be_dead` is beside it.
 
 **Attacked.** A tester reran the first case, and it held; the three new test cases fail with the fix taken out. On two hosts the death was told within 3 s of being possible in seven more ways, among them a SIGKILL to the supervisor's process group, SIGTERM to all of its processes, a launcher paused for 25 s, and a killed `srun`. Sixty-one signals to the mourner, a paused supervisor and a suspended job had nobody called dead, and thirteen jobs left no process behind. If the mourner is killed first, a supervisor that then gets SIGTERM still tells nobody; real `srun` and `mpirun` were not tried.

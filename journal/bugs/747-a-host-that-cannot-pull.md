@@ -12,7 +12,7 @@ A link that loses only some of its large packets may let dial-backs through. Sin
 
 **Cost.** See bugs 741 and 914. The workers of a host that only can't dial out could put before, and now can't.
 
-**Test.** `test_two_hosts_can_die_10_s_apart_beside_two_that_cannot_pull`, in `tests/faults/test_shut_off_hosts.py`, fails without the fix.
+**Test.** `test_two_hosts_can_die_10_s_apart_beside_two_that_cannot_pull`, in `tests/networks/test_shut_off_hosts.py`, fails without the fix.
 For a lossy link, see bug 914, and `a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die` in `crates/protocol/tests/unreadable.rs`.
 
 **Attacked.** A tester reran the three forms (firewall, names, MTU) once each, and no value was lost; the new test fails on the code before the fix. Two hosts that could dial each other but nobody else were not passed over, and deaths 25 s apart lost 30 of 60 values, 2 of 2 times (bug 912). A host that lost 28% of its full packets was neither shut off nor replaced in 74 s (bug 914). See bug 741 for the harm that false alarms did.

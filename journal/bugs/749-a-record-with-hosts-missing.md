@@ -10,6 +10,6 @@
 
 **Cost.** None. The guide already says to copy a record off a machine before destroying that.
 
-**Test.** `test_records_of_separate_machines_are_judged_by_a_list_of_faults` in `tests/faults/test_check.py` ends with that case.
+**Test.** `test_records_of_separate_machines_are_judged_by_a_list_of_faults` in `tests/judges/test_check.py` ends with that case.
 
 **Attacked.** A tester reran the case, and the judge exited with 1 and named all four missing hosts. With only the crashed worker's file missing, it still reported that death. The new test was only read.

@@ -10,6 +10,6 @@
 
 **Cost.** One more number for each group in a host's status, in wire version 32.
 
-**Test.** `test_status_counts_no_room_on_a_host_whose_memory_is_smaller_than_a_value`, in `tests/operations/test_spilling.py`, fails without the fix.
+**Test.** `test_status_counts_no_room_on_a_host_whose_memory_is_smaller_than_a_value`, in `tests/keeping/test_spill_disks.py`, fails without the fix.
 
 **Attacked.** A tester reran the first case, and it held; the new test fails with the fix taken out. `irreplaceable` agreed with what the repair then did in six more cases of six: a value of just under, exactly and one byte over the spilling host's memory, and small spilling hosts beside one that was large enough.

@@ -10,6 +10,6 @@
 
 **Cost.** Those calls raise where they gave or stored a stand-in. Another reader may meanwhile have got a later item. While a process has such a stand-in, it looks through each item for one.
 
-**Test.** `test_an_item_whose_handle_cannot_be_saved_is_refused` and the next in `tests/integrations/test_dask.py`.
+**Test.** `test_an_item_whose_handle_cannot_be_saved_is_refused` and the next in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester took 150 items from a queue while the reader's node was killed five times: 21 calls raised, every item came once and in order, and nothing stayed. The five new test cases fail on the code before the fix. Reads of a variable, of metadata and of a dataset still returned a stand-in that held nothing, so the value was freed once the item was replaced (bug 891). Full queues and queues of futures were only read.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a result is not spilled until the fault has passed. If it is by itself over Dask's target for memory, Dask fails its task instead, saying that it could not be pickled.
 
-**Test.** `test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester saw both cases of the new test fail on the code before the fix, and the script of bug 725 pass now. Sixty reads of data that had been spilled while its node was away, in six outages, were all right. A result that could not be held is never anchored later, so each answer with it needs an open ticket, and those could stay (bug 892). The failure of a task that is over Dask's target by itself was not tried.

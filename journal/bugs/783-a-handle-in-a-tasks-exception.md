@@ -12,6 +12,6 @@
 
 **Cost.** Such a task keeps its thread for as long as the fault lasts, even if it is cancelled.
 
-**Test.** `test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made` in `tests/integrations/test_dask.py`. It [no longer demands](../runs/test-changes.md#a-tasks-exception-bug-783) that the task ends during the fault.
+**Test.** `test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made` in `tests/with_dask/test_outages.py`. It [no longer demands](../runs/test-changes.md#a-tasks-exception-bug-783) that the task ends during the fault.
 
 **Attacked.** A tester found a fix left to try. Dask calls `error_message` on the task's own thread, which can wait there until the exception's handles have been saved, while the event loop runs on. With a trial of that, the exception arrived with a good handle after a fault of 8 s, once; without it the handle was lost. The test would have to stop waiting for the task during the fault.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_an_executors_result_outlives_a_worker_that_was_open_while_it_came` in `tests/integrations/test_mpi.py`.
+**Test.** `test_an_executors_result_outlives_a_worker_that_was_open_while_it_came` in `tests/languages/test_mpi.py`.
 
 **Attacked.** A tester saw the test fail without the fix, and pass with it. The rest was only read: the fix knows the reader by the name of a private function in mpi4py 4.1, and a done-callback's loads go to the pools' worker too, as they do in any pool.

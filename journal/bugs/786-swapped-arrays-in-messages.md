@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_swapped_numbers_in_a_message_or_a_ticket_stay_swapped` in `tests/integrations/test_numpy.py`.
+**Test.** `test_swapped_numbers_in_a_message_or_a_ticket_stay_swapped` in `tests/values/test_numpy.py`.
 
 **Attacked.** A tester saw the new test and the changed one fail without the fix. Twelve kinds of array, among them masked, strided and timed ones, a matrix and a signalling NaN, kept their type, dtype, bytes and hard mask in a message. A swapped masked `float32` array's default fill value no longer compared equal to the sender's, which was not followed up. The old test took plain pickle's mistake for the right answer, and the new one is stricter.

@@ -10,6 +10,6 @@
 
 **Cost.** One thread in a process that has made such a pickle. It looks at each such handle once a second, while there are any.
 
-**Test.** `test_a_carried_handle_that_dask_has_pickled_lets_go_when_it_is_dropped` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_carried_handle_that_dask_has_pickled_lets_go_when_it_is_dropped` in `tests/with_dask/test_tasks.py`.
 
 **Attacked.** A tester saw the test fail without the fix. Thirty carried handles each went to a queue, a variable, a dataset, metadata, `scatter` and a task, and were dropped at once but kept in a list. All 180 reads three seconds later were right, and nothing was left.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_why_warns_of_silent_holders_of_a_value_that_is_unavailable`, in `tests/operations/test_commands.py`, fails without the fix.
+**Test.** `test_why_warns_of_silent_holders_of_a_value_that_is_unavailable`, in `tests/watching/test_commands.py`, fails without the fix.
 
 **Attacked.** A tester saw the test fail without the fix. In two runs, 24 askers made 2,645 `why` commands on one node, through 38 pauses of the other five hosts, one or two at a time. Each either listed the holder or warned that there may be more, as 107 did, and seven failed with an error. The warning for a lost value was only read.

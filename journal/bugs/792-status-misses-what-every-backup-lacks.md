@@ -10,6 +10,6 @@
 
 **Cost.** For `status` and `ls`, a node also looks through the groups that it backs up. Its answer has that new meaning in wire version 32.
 
-**Test.** `test_status_counts_a_value_that_every_backup_lacks_while_its_owner_is_silent`, in `tests/operations/test_spilling.py`, fails without the fix.
+**Test.** `test_status_counts_a_value_that_every_backup_lacks_while_its_owner_is_silent`, in `tests/keeping/test_spill_disks.py`, fails without the fix.
 
 **Attacked.** A tester saw the test fail without the fix, and tried eight mixes of damaged and paused keepers among three. Each time `status` counted the value as unavailable just when a fetch could not have it, and counted nothing once all were back.

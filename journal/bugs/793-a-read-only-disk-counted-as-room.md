@@ -10,6 +10,6 @@
 
 **Cost.** One more system call, twice a second, on a thread of its own.
 
-**Test.** `test_status_counts_no_room_on_a_disk_that_has_become_read_only`, in `tests/operations/test_spilling.py`, fails without the fix.
+**Test.** `test_status_counts_no_room_on_a_disk_that_has_become_read_only`, in `tests/keeping/test_spill_disks.py`, fails without the fix.
 
 **Attacked.** A tester saw the test, which remounts a real disk both ways, fail without the fix and pass with it. The rest was only read: the new check changes only the free space that a node reports. A quota, and a directory whose permissions change, were not tried.

@@ -25,7 +25,7 @@ It is also a job that is suspended, and whose processes [stop and go on within 2
 
 So it does if no host that ran on can answer, as when it has died or is cut off. To the node that is the same as a host that is still suspended.
 
-**Test.** In `tests/faults/test_suspension.py`, `test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause` fails without the fix. The two tests after it show that no worker is expelled too soon.
+**Test.** In `tests/membership/test_suspension.py`, `test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause` fails without the fix. The two tests after it show that no worker is expelled too soon.
 `test_a_worker_is_expelled_though_it_goes_on_before_its_node` and the two after it fail without the second fix. `test_a_worker_that_is_suspended_first_may_go_on_before_its_node` shows that it expels no suspended worker.
 `test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause` is expected to fail.
 
@@ -37,4 +37,4 @@ So it does if no host that ran on can answer, as when it has died or is cut off.
 
 A narrower contract did not end this, so it is in the known issues again. The brief expels a worker that is silent for 30 s. With every node stopped for part of the pause, it is taken for a suspension and spared. `test_a_workers_silence_does_not_count_while_no_host_runs` demands that, so both can't pass.
 
-`test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause`, in `tests/faults/test_what_goes_unnoticed.py`, is expected to fail.
+`test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause`, in `tests/membership/test_silent_hosts.py`, is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** The reader's node asks for each value by itself, where it asked for all at once. A reader that is killed while it unpickles leaves the ticket, as one that was killed just before always did.
 
-**Test.** `test_a_value_that_is_lost_on_its_way_to_the_scheduler_takes_no_other_with_it` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_value_that_is_lost_on_its_way_to_the_scheduler_takes_no_other_with_it` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester saw the new test fail on the code before the fix. Scattered data, which takes the same new path, left nothing after six outages of its receiver's node. By reading, the ticket of a reader that is killed while it unpickles stays, as in bug 890. No other loss of a value was tried.

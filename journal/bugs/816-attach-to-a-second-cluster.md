@@ -10,6 +10,6 @@
 
 **Cost.** One more request in `attach`.
 
-**Test.** `test_a_dask_cluster_is_not_attached_to_a_second_cluster` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_dask_cluster_is_not_attached_to_a_second_cluster` in `tests/with_dask/test_attaching.py`.
 
 **Attacked.** A tester saw the new test fail on the code before the fix. A second `attach` succeeded while the scheduler's node was dead, and after its restart, and a task then read its argument. While that node was paused for 6 s, `attach` waited as long; by reading, the scheduler's loop waits with it.

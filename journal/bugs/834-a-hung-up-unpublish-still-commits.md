@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_nor_does_one_whose_intent_was_on_its_way` in `tests/faults/test_late_commands.py` fails without the fix.
+**Test.** `test_nor_does_one_whose_intent_was_on_its_way` in `tests/membership/test_expelling.py` fails without the fix.
 
 **Attacked.** A tester reran the first case, which passes, and saw the new test fail on the code from before the fix. The change was otherwise only read, and no fault was found.

@@ -8,6 +8,6 @@
 
 **Still open.** No fix of its own has been tried. A sender could move the values that only its outgoing parcels hold out of its store, and serve them from there. That is up to a storeful, so it has bug 841 to solve too, unless they go to a disk.
 
-**Test.** `test_five_hosts_each_send_such_a_message_to_all`, in `tests/api/test_waiting_for_room.py`, is expected to fail.
+**Test.** `test_five_hosts_each_send_such_a_message_to_all`, in `tests/puts/test_waiting_for_room.py`, is expected to fail.
 
-**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.
+**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/puts/test_waiting_for_room.py`.

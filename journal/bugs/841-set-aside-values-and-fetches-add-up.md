@@ -12,7 +12,7 @@ That case now has 2.17 times in its store, and 60 MiB of enclosures and records 
 
 **Cost.** Bug 530 is partly open again. That hang is the lesser bug: it needs full hosts in a circle, and a node that runs out of memory dies with its copies.
 
-**Test.** `test_a_host_that_waits_for_a_peer_takes_no_more_beside_its_store` in `tests/api/test_waiting_for_room.py` fails without the fix.
+**Test.** `test_a_host_that_waits_for_a_peer_takes_no_more_beside_its_store` in `tests/puts/test_waiting_for_room.py` fails without the fix.
 
 **Attacked.** A tester reran the script, and the node now takes the same with and without the paused peer: 2.17 times `--memory` of store, and 2.64 with its heap. The new test fails on the code before the undo. That the undo is complete, and that the tests of bugs 530 and 840 expect the right failure, was only read.
 The older setting aside, of bug 342, still has no bound: with no fault, a node reached 5.7 times `--memory` and was still growing (bug 941).

@@ -12,7 +12,7 @@ The host's own workers can fetch and publish it. That holds too for a copy that 
 
 **Cost.** The old copy keeps its room until the new one has come. It is still a spare: if no worker is using it, it is evicted when memory is short, though since [bug 1090](1090-a-repair-evicts-the-last-bytes.md) not for its own repair. One that is only on the disk stays ([bug 940](940-withheld-files-keep-out-their-replacements.md)). It does not mend the keepers. No format changed.
 
-**Test.** `test_a_newcomer_keeps_its_once_spilled_copy_until_another_has_come` and `test_a_drain_waits_until_the_reader_of_the_last_good_copy_has_room`, in `tests/operations/test_spilling.py`, fail without the fix.
+**Test.** `test_a_newcomer_keeps_its_once_spilled_copy_until_another_has_come` and `test_a_drain_waits_until_the_reader_of_the_last_good_copy_has_room`, in `tests/keeping/test_spilling.py`, fail without the fix.
 
 **Attacked.** A tester reran both cases, which pass, and saw all three new test cases fail on the code just before the fix. In 21 runs in which a former keeper's copies awaited their replacements, with that host paused, expelled or restarted, a keeper paused or killed, or its own or the keepers' files damaged, every drain ended and every final fetch was right.
 The fix brought a hang (bug 940): a withheld copy that is only on a full disk is never evicted, so its replacement gets no room.

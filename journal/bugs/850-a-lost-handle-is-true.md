@@ -10,6 +10,6 @@
 
 **Cost.** `print(lost)` raises. Use `repr`.
 
-**Test.** `test_a_lost_handle_has_no_truth_or_text_and_may_be_in_an_exception` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_lost_handle_has_no_truth_or_text_and_may_be_in_an_exception` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. Dask's measuring of an exception's text is allowed for only in the stand-in: a real handle to an array of no dimensions can still replace a task's exception (bug 960).

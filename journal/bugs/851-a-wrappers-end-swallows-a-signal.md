@@ -10,6 +10,6 @@
 
 **Cost.** A wrapper that has waited keeps its thread until the loop next polls. As in any callback of a loop's, what a handler raises just then is only logged.
 
-**Test.** `test_the_end_of_a_wrapper_runs_no_python_that_could_swallow_a_signal` in `tests/api/test_aio.py`.
+**Test.** `test_the_end_of_a_wrapper_runs_no_python_that_could_swallow_a_signal` in `tests/processes/test_aio.py`.
 
 **Attacked.** A tester reran the case, in which none of 300 signals was lost, and saw its test fail without the fix. The rest was only read.

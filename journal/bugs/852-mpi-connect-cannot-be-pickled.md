@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_collective_is_pickled_and_copied_as_a_function_is` in `tests/integrations/test_mpi.py`.
+**Test.** `test_a_collective_is_pickled_and_copied_as_a_function_is` in `tests/languages/test_mpi.py`.
 
 **Attacked.** A tester reran the case. All five collectives came back as themselves from `pickle` with three protocols, `cloudpickle`, `copy`, `deepcopy` and `weakref`. The test was not run without the fix.

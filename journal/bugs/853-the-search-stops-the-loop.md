@@ -17,6 +17,6 @@ A compressed pickle is first unpacked in pieces too, so that the same holds for 
 **Still open.** If the object also pickles a handle for itself in that call, the search stays on the loop, which waits as in [bug 433](433-inner-pickle-ignores-the-timeout.md).
 That pickling has made tickets, which even a cancelled call must look for and end. That second search heeds no `timeout`, in a blocking call either. A thread could do it too, which has not been tried.
 
-**Test.** In `tests/api/test_nests.py`, `test_the_loop_runs_during_a_long_search_and_can_cancel_it` and the three after it. `test_the_loop_runs_during_the_search_of_an_object_that_pickles_a_handle` is expected to fail.
+**Test.** In `tests/handoffs/test_nests.py`, `test_the_loop_runs_during_a_long_search_and_can_cancel_it` and the three after it. `test_the_loop_runs_during_the_search_of_an_object_that_pickles_a_handle` is expected to fail.
 
 **Attacked.** A tester reran the case, and saw the tests of `put` and of inert containers fail without the fix. Of 60 concurrent sends by name and id, with long searches and 20 cancels, all 44 that returned came in order with their values, and nothing was left. Each of the four calls ended within 0.05 s of its timeout. A handle that another task drops during a long search now makes the call raise `HandleDropped`.

@@ -10,6 +10,6 @@
 
 **Cost.** The error that a closed run keeps has no traceback until it is raised again.
 
-**Test.** `test_a_cancelled_shuffle_in_memory_leaves_nothing` in `tests/integrations/test_dask.py`. The case on disk depends on the moment of the cancel. The tester's 150 cancels now left nothing, in one run.
+**Test.** `test_a_cancelled_shuffle_in_memory_leaves_nothing` in `tests/with_dask/test_shuffles.py`. The case on disk depends on the moment of the cancel. The tester's 150 cancels now left nothing, in one run.
 
 **Attacked.** A tester reran the case, which left nothing, and saw the test fail without the fix. Four runs with 124 cancels among kills and restarts left nothing either. A shuffle that has failed keeps its values for as long as the program keeps its future.

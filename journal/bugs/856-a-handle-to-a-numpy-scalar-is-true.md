@@ -15,7 +15,7 @@ A second attempt had `bool` and `str` go by the value only while the running ins
 **Given up: a wrong answer.** Unless its value is an array of no dimensions, a handle is stored as true in one element of a Boolean array, and as it prints in one of a text array. Assign `handle.fetch()`.
 NumPy makes the same call of the handle as `if handle:` or `print(handle)` does, and no other. For a handle to `np.False_` or `False`, the one needs false or an error, and the other true, as the reference says. No answer serves both.
 
-**Test.** In `tests/integrations/test_numpy.py`, the false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, and `test_no_other_handle_is_misread_as_one_element`, are expected to fail.
+**Test.** In `tests/values/test_numpy.py`, the false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, and `test_no_other_handle_is_misread_as_one_element`, are expected to fail.
 
 **Attacked.** This was before the fix was undone. A tester reran the case, and saw four cases of its test fail without the fix. Five kinds of handle to one element went 27 ways through Moorings, asyncio, a process pool and Dask, and nothing asked for their truth. No saved promise or line of the API speaks of it, but a program's own `if handle:` or `if message.body:` now silently takes the other branch for a NumPy zero. The old test was not wrong for the rule of its day, and the new ones are as strict for the new rule.
 
@@ -27,7 +27,7 @@ NumPy makes the same call of the handle as `if handle:` or `print(handle)` does,
 
 A narrower contract did not end this, so it is in the known issues again. `bool` now raises, but an array of text still stores a handle's printed form, as it does any object's. A passing test still records today's behaviour, and must go with a fix.
 
-`test_an_array_of_text_does_not_take_a_handles_printed_form_for_its_value`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
+`test_an_array_of_text_does_not_take_a_handles_printed_form_for_its_value`, in `tests/values/test_values.py`, is expected to fail.
 
 **Given up.** NumPy calls `str(handle)`, just as `print(handle)` does, which must describe the handle with no fetch. The one attempt to tell those callers apart caused bug 1530. No further attempt was made. NumPy stores any other object's printed form too.
 
@@ -36,6 +36,6 @@ A narrower contract did not end this, so it is in the known issues again. `bool`
 The argument assumed that `print(handle)` must describe the handle. It already did not for an array of no dimensions, and `repr` does that job. So `str` of a handle to a number, a NumPy scalar or a text now fetches it and gives its element,
 whoever asks. A text is known by a new mark in its description. It could not share the scalars' mark, which also makes `bool` raise. A text in a save from before has no mark, and prints as a handle.
 
-The cost is that `print(handle)` of those values can wait, and raises once the handle is dropped. The tests that recorded the printed form now demand the element, in `tests/integrations/test_numpy.py`.
+The cost is that `print(handle)` of those values can wait, and raises once the handle is dropped. The tests that recorded the printed form now demand the element, in `tests/values/test_numpy.py`.
 
 The mark was `t` at first, which [older readers could not open](5313-a-saved-text-fails-in-older-readers.md).

@@ -10,6 +10,6 @@
 
 **Cost.** A name that somebody deletes from the registry after a node has gone is lost for good, unless a restore comes first. The next departure already had that effect.
 
-**Test.** Both cases of `test_a_holder_is_told_of_a_late_write_that_was_tidied_away`, in `tests/faults/test_late_claims.py`, fail without the fix.
+**Test.** Both cases of `test_a_holder_is_told_of_a_late_write_that_was_tidied_away`, in `tests/names/test_workers_under_faults.py`, fail without the fix.
 
 **Attacked.** A tester reran the first case, and it held; both new test cases fail with the fix taken out. After a node had gone, 25 rollbacks and restores (to an old, a recent or an empty registry, and with a host paused) cost none of 225 named workers its name, while most of them published and were read.

@@ -17,7 +17,7 @@ Untried: the record could carry a number that orders the claims of its name.
 
 **Cost.** A named worker's `publish` or `unpublish` waits while the registry names another that has not announced itself: for 2 to 6 s if that one may be alive, and otherwise until its node reaches the registry or is expelled, or until a restore.
 
-**Test.** In `tests/faults/test_late_claims.py`, `test_a_holder_that_publishes_keeps_its_name_through_a_take_over_that_was_given_up` and two cases of `test_an_earlier_holders_record_that_is_put_back_costs_no_name` fail without the fix. The third is expected to fail.
+**Test.** In `tests/names/test_workers_under_faults.py`, `test_a_holder_that_publishes_keeps_its_name_through_a_take_over_that_was_given_up` and two cases of `test_an_earlier_holders_record_that_is_put_back_costs_no_name` fail without the fix. The third is expected to fail.
 `test_a_holder_whose_publish_a_reader_fences_off_is_told` covers the reader.
 
 **Checks replaced.** One, as [the list of changes](../runs/test-changes.md#a-holder-that-is-refused) says.

@@ -10,6 +10,6 @@
 
 **Cost.** One read every 0.4 s for each such worker. The record can still name it for those 0.4 s, and a sender that read it then takes as long again to switch.
 
-**Test.** `test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back`, in `tests/faults/test_late_claims.py`, fails without the fix.
+**Test.** `test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back`, in `tests/names/test_workers_under_faults.py`, fails without the fix.
 
 **Attacked.** A tester reran the first case, and it held; the test fails with the fix taken out. Of 126 holders that lost their name to a take-over that timed out, none still blocked it 2.5 s later, where 8 of 113 did before the fix.

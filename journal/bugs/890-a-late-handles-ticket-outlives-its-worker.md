@@ -8,6 +8,6 @@
 
 **Still open.** Untried: the scheduler could keep such tickets, and cancel them once their receiver has gone. A direct scatter would have to tell it of them. To cancel them when the key is forgotten would be early for a task that has kept the stand-in.
 
-**Test.** `test_a_worker_that_is_killed_while_its_node_is_away_leaves_nothing` in `tests/integrations/test_dask.py` is expected to fail.
+**Test.** `test_a_worker_that_is_killed_while_its_node_is_away_leaves_nothing` in `tests/with_dask/test_outages.py` is expected to fail.
 
 **Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a read raises while the reader's node is away.
 
-**Test.** `test_a_read_raises_while_its_readers_node_is_away` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_read_raises_while_its_readers_node_is_away` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester's script fails on the code before the fix and passes on it, and reads of metadata and of a dataset now raise too. Of 150 items taken from a queue through five kills of the reader's node, all came once and in order; one raised `Expelled` when it was used, as a handle does whose node has died.

@@ -10,6 +10,6 @@
 
 **Cost.** Each try still makes tickets, which the receiver cancels once its node is back. If it ends before that, they stay ([bug 890](890-a-late-handles-ticket-outlives-its-worker.md)).
 
-**Test.** `test_asking_again_for_several_results_leaves_nothing` in `tests/integrations/test_dask.py`.
+**Test.** `test_asking_again_for_several_results_leaves_nothing` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester's script fails on the code before the fix and passes on it: the task's answer was right, and nothing stayed. Sixty reads of data that was scattered and spilled during six outages were still right. A client's `gather` of such data was only read.

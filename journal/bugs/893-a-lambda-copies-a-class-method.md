@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that of 728.
 
-**Test.** `test_and_so_does_a_class_method` in `tests/integrations/test_notebooks.py`.
+**Test.** `test_and_so_does_a_class_method` in `tests/notebooks/test_cells.py`.
 
 **Attacked.** A tester reran the case, and sent 14 kinds of method with and without a lambda: decorated, cached, inherited, nested, of an enum, of a metaclass and others. Thirteen used the receiver's globals both ways. A private class method (`__name`) raised `BadMessage` alone, and beside a lambda it was still copied, with the sender's globals (one run). The new test was only read.

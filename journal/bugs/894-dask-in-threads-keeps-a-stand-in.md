@@ -10,6 +10,6 @@
 
 **Cost.** That copy belongs to the same Moorings worker as the original, and is void once that is closed.
 
-**Test.** `test_dask_in_threads_passes_on_a_handle_that_cannot_be_saved` in `tests/integrations/test_dask.py`.
+**Test.** `test_dask_in_threads_passes_on_a_handle_that_cannot_be_saved` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester's script fails on the code before the fix and passes on it: tasks on both workers read the result after the outage. Arguments, queues and variables in threads were only read.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_late_handle_cannot_be_iterated_over` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_late_handle_cannot_be_iterated_over` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester's script fails on the code before the fix and passes on it: `sum` raises and `str` gives the element, as for a handle. The pool's stand-in was only read.

@@ -10,4 +10,4 @@
 
 **Cost.** A host that loses its name service while it runs is not shut off for that, though it can open no new connection. Only the rule of [bug 795](795-a-lossy-backup-is-never-replaced.md) then replaces it.
 
-**Test.** `test_an_outage_of_the_name_service_shuts_nobody_off` in `tests/faults/test_shut_off_hosts.py` fails without the fix.
+**Test.** `test_an_outage_of_the_name_service_shuts_nobody_off` in `tests/networks/test_shut_off_hosts.py` fails without the fix.

@@ -13,6 +13,6 @@ A dial-back that says which half failed is untried. `test_the_second_of_two_host
 
 **Cost.** None.
 
-**Test.** `test_a_host_that_is_left_alone_is_not_shut_off` in `tests/faults/test_shut_off_hosts.py` fails without the fix.
+**Test.** `test_a_host_that_is_left_alone_is_not_shut_off` in `tests/networks/test_shut_off_hosts.py` fails without the fix.
 
 **Attacked.** A tester reran the first script, which passed, and saw the drain's test fail on the code before. With one copy, values that were drained onto a host with a closed port were later drained off it and read; with two copies such a drain is refused as before. But a drain also ended on a host that could take full packets and send none, which left the only copy out of reach (bug 1163, 3 of 3 runs). With two hosts staying behind the firewall, the drain hung (bug 1162).

@@ -37,7 +37,7 @@ The rule about racks applies only to a surplus keeper, so ordinary repairs are u
 **Cost.** One more kind of request, in wire version 33. Each report of a crawl costs two handshakes and 10 kB. A survey costs a handshake with every member, at most once in 5 s, and each that is walled off is tried again every few seconds.
 A host that is paused, or too busy to answer a survey in 1 s, counts as slow until it does, so a repair may leave it.
 
-**Test.** In `tests/faults/test_shut_off_hosts.py`, `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` shows the first fix.
+**Test.** In `tests/networks/test_shut_off_hosts.py`, `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` shows the first fix.
 `test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` and the three cases of `test_two_hosts_can_die_10_s_apart_beside_a_wall` fail without the second.
 
 **Attacked.** A tester reran both forms of the first script, which passed, and saw the two new tests fail on the code before. Nobody was shut off in 10 runs of 45 s with saturated, lossy and flapping links, detours and pauses, and a host with detours to 9 of 12 or 21 of 24 hosts no longer shut itself off (bug 1001). But behind a one-way firewall, which values can now cross, the fix moved both copies into one rack, whose death lost a checkpoint that survived before (bug 1160, 3 of 3 runs). It also shut off the larger side for good, after a restart or as that grew (bug 1161, 3 of 3), and hung a drain onto two such hosts (bug 1162, 2 of 2).

@@ -22,7 +22,7 @@ The case is now repaired in 3 s, and all 180 values are read. So it is with 2% t
 **Cost.** One more message, in wire version 33. A repair that crawls costs a few MB of zeros, about a dozen times in an hour. A group may have both copies in one rack for as long as the other rack has only slow hosts.
 A sound backup that still lacks values 30 s after a repair stalled may be replaced, which copies its group once more.
 
-**Test.** `test_a_repair_leaves_a_host_that_loses_large_packets_within_10_s`, in `tests/faults/test_shut_off_hosts.py`, fails without the fix. So do `a_backup_that_gets_a_value_only_now_and_then_is_replaced`, `a_newcomer_whose_pulls_only_trickle_is_replaced`
+**Test.** `test_a_repair_leaves_a_host_that_loses_large_packets_within_10_s`, in `tests/networks/test_shut_off_hosts.py`, fails without the fix. So do `a_backup_that_gets_a_value_only_now_and_then_is_replaced`, `a_newcomer_whose_pulls_only_trickle_is_replaced`
 ([changed](../runs/test-changes.md#a-lossy-host-in-the-protocols-tests-bugs-747-and-914)) and `a_long_repair_ends_though_each_newcomer_seems_slow_while_it_fills`, in `crates/protocol/tests/unreadable.rs`, and `it_makes_way_though_it_alone_is_in_another_rack`, in `keeper/repair.rs`.
 
 **Attacked.** A tester only read the first fix and its test, and found no way for it to drop a copy: it changes only when a replacement begins. The case that showed the bug was not rerun, since its page says that it still fails.

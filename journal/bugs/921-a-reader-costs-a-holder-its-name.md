@@ -11,4 +11,4 @@ With a lookup every 0.2 s it was 4 of 46, and with no reader 3 of 64. No fault i
 Untried: a void attempt has changed nothing, so the node need not answer yet. It could weigh the claim (`decide_to_refuse`), and begin the `publish` again if the name comes back.
 `test_a_holder_whose_publish_a_reader_fences_off_is_told` expects today's refusal in the same scene, and would have to be replaced.
 
-**Test.** `test_a_holder_that_is_read_keeps_its_name_through_a_take_over_that_was_given_up` in `tests/faults/test_late_claims.py` is expected to fail. It cuts the claimant's node off from the registry, so that the claim stands until the reader has met the `publish`.
+**Test.** `test_a_holder_that_is_read_keeps_its_name_through_a_take_over_that_was_given_up` in `tests/names/test_workers_under_faults.py` is expected to fail. It cuts the claimant's node off from the registry, so that the claim stands until the reader has met the `publish`.

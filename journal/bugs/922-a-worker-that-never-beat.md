@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_worker_that_is_paused_before_its_heartbeat_thread_has_run_is_expelled` in `tests/faults/test_suspension.py` fails without the fix.
+**Test.** `test_a_worker_that_is_paused_before_its_heartbeat_thread_has_run_is_expelled` in `tests/membership/test_suspension.py` fails without the fix.

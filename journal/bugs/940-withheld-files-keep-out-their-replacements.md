@@ -10,6 +10,6 @@
 
 **Cost.** A host whose disk is broken, and not full, may stay over its memory by one value.
 
-**Test.** `test_old_copies_that_fill_a_disk_do_not_keep_out_their_replacements`, in `tests/operations/test_spilling.py`, fails without the fix.
+**Test.** `test_old_copies_that_fill_a_disk_do_not_keep_out_their_replacements`, in `tests/keeping/test_spilling.py`, fails without the fix.
 
 **Attacked.** A tester reran the case once: the drain ended, and no value was short of a backup. The fix and its test were otherwise only read, and a broken disk was not tried.

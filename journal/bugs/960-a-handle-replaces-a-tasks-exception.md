@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_handle_whose_element_has_no_text_may_be_in_an_exception` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_handle_whose_element_has_no_text_may_be_in_an_exception` in `tests/with_dask/test_outages.py`.
 
 **Attacked.** A tester ran the test, which passed, and found it stricter than before, as it now also demands an empty store. The fix was not read, nor the test run without it, and no relative was tried.

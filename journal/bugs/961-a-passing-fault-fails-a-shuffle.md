@@ -10,6 +10,6 @@
 
 **Cost.** A shuffle of handles waits for as long as the fault lasts, or until it is cancelled.
 
-**Test.** `test_a_shuffle_of_carried_handles_waits_for_a_backup` and `test_a_shard_waits_for_its_receivers_node` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_shuffle_of_carried_handles_waits_for_a_backup` and `test_a_shard_waits_for_its_receivers_node` in `tests/with_dask/test_shuffles.py`.
 
 **Attacked.** A tester ran the four cases of the tests, which passed, but had no time to run them on the old code. The changed test is stricter: it has the same faults and answer, and excuses no error. By reading, a store that stays full now makes a shuffle wait until it is cancelled, which is the recorded cost.

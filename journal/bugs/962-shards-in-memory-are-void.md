@@ -10,6 +10,6 @@
 
 **Cost.** Each batch in memory is searched for handles. One that has any waits for the scheduler's ticket, as on disk.
 
-**Test.** `test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing` in `tests/integrations/test_dask.py`.
+**Test.** `test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing` in `tests/with_dask/test_shuffles.py`.
 
 **Attacked.** A tester ran the test, which passed and has lost only its mark as expected to fail; it was not run on the old code. A rechunk in memory of a script's objects with handles was right with threads and left nothing. With processes Dask can't pickle such objects, before the fix or after.

@@ -13,7 +13,7 @@ To take the outermost frame with the code would have freed late for a whole `mai
 
 **Cost.** Each look-up through a `find_class` in Python reads about twice as many frames.
 
-**Test.** `test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets` in `tests/api/test_interruptions.py` has all five forms, and its seven cases failed before. The test ahead of it guards against the late free.
+**Test.** `test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets` in `tests/processes/test_interruptions.py` has all five forms, and its seven cases failed before. The test ahead of it guards against the late free.
 
 Some `def find_class` still had to be running, within eight frames of the base's and of its wrappers. [Bug 317](317-interrupted-after-an-inner-pickle.md) has the later mend of that.
 

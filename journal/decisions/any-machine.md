@@ -85,7 +85,7 @@ The programs had been compiled before. Memory is the processes' own and the node
 
 ### A machine that really has two
 
-`taskset` on a large machine had flattered us. On a quiet virtual machine with two cores and 8 GB, 13 of the 17 tests in `tests/faults/test_check.py` failed, because it
+`taskset` on a large machine had flattered us. On a quiet virtual machine with two cores and 8 GB, 13 of the 17 tests in `tests/judges/test_check.py` failed, because it
 started fourteen clusters at once. The load average passed 60, and most of them could not start their nodes in time. In another the judge reported a ticket
 that ended early. The raw record shows that it was cancelled a second before it was loaded: the judge had aligned two clocks 2.1 s wrongly, from messages that all waited for a core.
 

@@ -28,7 +28,7 @@ the scheduler and the workers for theirs first. We set no upper bound, which wou
 Real copies of 2024.5.0 and 2026.1.1 are refused. An asynchronous client was refused as "attached to another cluster", since a coroutine is true. It now works.
 
 **Left as limits.** Bugs 56, 1120 and 1425 are what Dask and cloudpickle do to any object: share it in threads, replace a class's attributes, and give tasks the very result.
-`tests/integrations/test_dask.py` shows each with no Moorings, beside the case with a handle, which gives the right value or `HandleDropped`.
+`tests/with_dask/test_tasks.py` shows each with no Moorings, beside the case with a handle, which gives the right value or `HandleDropped`.
 
 **Carried handles.** Once a ticket had a carried handle's bytes in it, the thread that held such values until their handles were dropped could go. Such a handle also needs no backup any more,
 so the tests that took the backup away no longer make a sender fail. Absent keepers reach the refusal of a queue's item. We guessed that they would also make a task's exception wait, but the task ended at once, with a handle that worked.

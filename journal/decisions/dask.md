@@ -15,7 +15,7 @@ queue, where each pickle is loaded once. Reading `distributed` 2026.11 showed th
 - It sends tasks and results to workers that may die before they load them.
 - It spills a result to disk, and may read it back many times, or never.
 
-With plain pickling, 18 of the 22 tests in `tests/integrations/test_dask.py` fail (the variants that carry
+With plain pickling, 18 of the 22 tests in `tests/with_dask/test_tasks.py` fail (the variants that carry
 nothing), nearly all because a value is still stored after the futures have gone.
 
 ## Options

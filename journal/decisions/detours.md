@@ -64,7 +64,7 @@ are renewing. Reaching any one would not do: two that are cut off together would
 ## The tests that changed
 
 A cut between two hosts used to mean that they could not talk. Where a test was about that, it now also cuts each of the two from half of the rest, so that no third reaches both, and every other pair has a detour.
-That is `part` in the check's plan, for `partial`, `partial-long` and two tests in `test_overlapping_faults.py`. Their seeds, times and limits are the same.
+That is `part` in the check's plan, for `partial`, `partial-long` and two tests in `membership/test_lost_hosts.py`. Their seeds, times and limits are the same.
 
 | test or judge | change | why |
 | --- | --- | --- |

@@ -68,7 +68,7 @@ The benchmark counts this rightly: a program that puts so would wait so. It now 
 | **Give up one byte of it for every two that are acknowledged** | Chosen, and the only one built. Senders get half the link, and the backlog drains whatever they do. |
 
 On the separate machines, no `send` on a sound host has since taken 250 ms. In those runs the allowance also began at the first doubt, after 1 s and not 2.
-We took that back: a `send` that was waiting then went to the dead host, and not to the worker that claimed its name a moment later, and `tests/api/test_restarting.py` failed. At full load on four hosts a link takes about 3 s to fill, so 2 s is soon enough.
+We took that back: a `send` that was waiting then went to the dead host, and not to the worker that claimed its name a moment later, and `tests/names/test_workers.py` failed. At full load on four hosts a link takes about 3 s to fill, so 2 s is soon enough.
 
 **Then the host fell silent again.** The first run with that cure had 258 timeouts, and links that stalled every 2 s for 35 s. We took it for acknowledgements stuck behind the backlog, and nearly changed the link for that. But the returned node had written
 nothing at all for 18 s: it was in one turn. Its workers had woken with 20 s of messages to send, and filled its links. Each frame on a full link looked through all the throttled pairs of workers, of which two hosts have 62,500, for any that could go on. None can, while it is full.

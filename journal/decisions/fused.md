@@ -49,7 +49,7 @@ The node takes a pin back when its copy is discarded, when room is missed or a r
 Each fetch asks for two more pins, so a worker that only passes handles on is given none. It serves plain and aimed exchanges too, but not parts or `fetch_async`.
 
 The protocol does not know of pins, so neither the simulator nor the protocol's model checks see the shelf. Loom tries the orders of a worker that takes and a node that takes back (with two takers it had not ended after a minute),
-and `tests/api/test_shelves.py`, the check and the audit use real processes. The rule about `ValueLost` has no test. One was written on the guess that a host with a spare
+and `tests/handoffs/test_carried_values.py`, the check and the audit use real processes. The rule about `ValueLost` has no test. One was written on the guess that a host with a spare
 can be made to call its value lost, but that takes bytes which arrive during the call.
 
 Two series of three runs of `ratios.py` in turn, eight nodes on six cores. The machine was very busy in the first, and half idle in the second. Each run's median, in µs:
@@ -88,7 +88,7 @@ Either breaks what the fused send promises today. It would be for a form of send
 Both catch `SendBeforeSaved`. `moorings check --fused` demands that a failed put's handle raises that put's error in all four uses, with a put's cause.
 The audit's run `fused` held, with 1,459 fused sends, of which 13 arrived void.
 
-A second reading found three more. Each has a test in `tests/api/test_fused.py` that failed before.
+A second reading found three more. Each has a test in `tests/handoffs/test_fused_sends.py` that failed before.
 
 - **A sender that outran its receiver stood still, and then failed.** With mixed sizes, later puts took the backup's room as it came free. Their messages stood behind the refused put, so nobody could free them.
   300 values of 20 KB to 4 MB, into 10 MB of room, had not arrived after 70 s. They now take 13 s, because a worker's new puts wait while one that it has sent lacks room.

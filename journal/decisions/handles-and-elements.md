@@ -25,7 +25,7 @@ A scalar is stored as a pickle, so its description gains a mark of one byte. `bo
 `iter(queue.get, "STOP")` raise in an outage, and lose the item. To say `False` would be the wrong answer again. A ticket has its handle's description, so a stand-in reads that.
 Also, PyO3 derives `!=` from the truth of `==`, which raises for an array, so the handle answers both itself.
 
-**What is left.** Both are NumPy's own, and `tests/integrations/test_numpy.py` shows each with an object that is no handle. An array of text stores any object as it prints.
+**What is left.** Both are NumPy's own, and `tests/values/test_numpy.py` shows each with an object that is no handle. An array of text stores any object as it prints.
 `array_equal` says False of whatever it can't make an array of ([bug 1552](../bugs/1552-array-equal-hides-other-errors.md)). For a list of handles to scalars it now raises,
 which came free: NumPy keeps each handle as an element, and compares that with a number.
 A list of handles to arrays of no dimensions still raises NumPy's error for numbers and times ([bug 421](../bugs/421-list-of-scalar-handles.md)).

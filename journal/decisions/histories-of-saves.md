@@ -34,7 +34,7 @@ A damaged manifest used to take with it all that was known of its save. Now an o
 
 ## The check
 
-`tests/api/test_random_histories_of_saves.py` has three real clusters load, rename and save prefixes in two directories, with copies, restarts, removals and damage. A model of sets judges each step.
+`tests/saves/test_random_histories.py` has three real clusters load, rename and save prefixes in two directories, with copies, restarts, removals and damage. A model of sets judges each step.
 Of 250 seeds of 60 steps, 14 failed. One was a real fault: a job that had passed over a run in the archive could then take that run back in the other directory. Rivals are now judged by ancestors alone.
 The other 13 failed the model's demand that a job's own earlier saves always go. In the one that was read, another run had hidden that save meanwhile, and it stayed. That loses nothing, so the model now asks it only of a save that a load still took.
 

@@ -44,5 +44,5 @@ The launcher no longer runs `recover --accept`. It waits 6 s for a recovery, whi
 | `test_the_cluster_ends_when_its_arbiter_does_and_the_command_runs_on` | Rightly deleted, as it asserted the bug. Its successors ask for more. |
 | `test_up_ends_when_its_arbiter_and_every_host_have` | As strict about what is left behind. |
 | Those of 3863 and 3864 | Stricter. The old scenes must pass, and only a wiped disk is excused. |
-| `test_earlier_clusters_after_stops.py` | As strict. Without the wipe the new notes would have hidden what it tests. |
-| `test_a_job_that_loses_a_host_with_its_arbiter_is_saved_and_says_that_it_is_in_doubt` | It asserted 5232. Its successor in `test_salvaged_jobs.py` has the same fault, exit code and data, and also the refusal. |
+| `membership/test_founding.py` | As strict. Without the wipe the new notes would have hidden what it tests. |
+| `test_a_job_that_loses_a_host_with_its_arbiter_is_saved_and_says_that_it_is_in_doubt` | It asserted 5232. Its successor in `saves/test_salvage.py` has the same fault, exit code and data, and also the refusal. |

@@ -24,7 +24,7 @@ Blocking had been enough. Only the tests' release of Slurm was tried.
 
 ## Chains
 
-`tests/faults/test_chains_of_jobs.py` runs 18 faults in a seeded order on one small disk: signals, kills, pauses, a full disk, and rival saves. It found nothing new.
+`tests/saves/test_checkpoints.py` runs 18 faults in a seeded order on one small disk: signals, kills, pauses, a full disk, and rival saves. It found nothing new.
 
 ## Costs
 

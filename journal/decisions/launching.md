@@ -57,6 +57,6 @@ that each pass 20 new arrays of 1 MB to another and check what they get. One run
 On the same hosts without Slurm, and as root, `--hostfile` under Open MPI (2.2 s) and `--host-list`
 under MPICH 4.0.2 (1.1 s) were right too, with `nsenter` in place of ssh.
 
-`tests/operations/test_run.py` keeps the Open MPI case, on three hosts made of user namespaces. Slurm is not in
+`tests/launching/test_run.py` keeps the Open MPI case, on three hosts made of user namespaces. Slurm is not in
 the tests, because it needs root and three daemons. Not tried: separate machines, Slurm's cgroup
 plugins (so neither its memory limits nor its confining of processors), later Slurms, Open MPI 5 and PBS.

@@ -60,4 +60,4 @@ Four nodes shared one loopback device that was shaped to 43 MB/s, with a queue o
 Queues of 10 and 250 ms gave the same as the last column. With no shaping, and the whole cluster on two cores beside six busy loops, 12 puts of 128 MB at once, 100 of 16 MB and 2 of 900 MB each moved 1.00 times their bytes.
 
 Lost packets and separate machines were not tried. A link whose round trip is over 400 ms would hedge every long put. The model checks' values are short, so they cover a hedge at any moment but not this rule's timing,
-which is left to the simulator (`testing/sim/tests/long_puts.rs`, and any seed with large values) and `tests/faults/test_long_puts.py`.
+which is left to the simulator (`testing/sim/tests/long_puts.rs`, and any seed with large values) and `tests/puts/test_puts.py`.

@@ -73,7 +73,7 @@ That gap is there without this change. 8aeee3aa has direct delivery and was buil
 
 ## Checks
 
-`tests/api/test_seeded_teams.py` plays programs of two or three ranks with spares, skips, late threads, calls that are given up, repeated plans and names, and programs of four ranks with sparse plans and calls out of order.
+`tests/arrays/test_teams_out_of_step.py` plays programs of two or three ranks with spares, skips, late threads, calls that are given up, repeated plans and names, and programs of four ranks with sparse plans and calls out of order.
 It demands that no result is mixed, that no call with a long timeout reaches it, that every step without a slip is right if the teams have names, and that no part is left in a store.
 It passed 520 programs of each kind, and its usual 60 ten times in ten on four loaded cores. The released guide's ensemble, which gives no names, ended right five times in five.
 

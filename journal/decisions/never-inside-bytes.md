@@ -21,4 +21,4 @@ The flag is per thread, and not in a context variable as the old state was. A ca
 A signal's handler or a finalizer that pickles a handle in the middle of a put is refused too, since telling it from `__getstate__` took a walk of frames.
 
 **The rows.** Bugs 58, 433, 853 and the failed send of 228 are refused, and not fixed. A pickle that was cached before the put is an ordinary open ticket, which is a narrower contract:
-the first fetch spends it, and a later one may raise `HandleExpired`. `tests/api/test_inner_pickles.py` has each case.
+the first fetch spends it, and a later one may raise `HandleExpired`. `tests/values/test_classes.py` has each case.

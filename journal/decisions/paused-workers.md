@@ -10,7 +10,7 @@ summary: "Taking its room back, although it may yet write or read there."
 [The audit](../runs/audit.md) paused a worker in the middle of a put, and of a fetch, until it was expelled. Every other host's memory
 came back, but its own kept the room. A node kept all of an expelled worker's pins, since any of them might be an array.
 
-`tests/faults/test_paused_workers.py` pauses a worker a quarter of the way through 600 MB. Before the change, its host still had this much 21 s later, with expulsion after 6 s:
+`tests/handoffs/test_memory_after_faults.py` pauses a worker a quarter of the way through 600 MB. Before the change, its host still had this much 21 s later, with expulsion after 6 s:
 
 | `put` | `put_async` | `fetch` | `fetch_rows` | `fetch_many` of 300 |
 | --- | --- | --- | --- | --- |

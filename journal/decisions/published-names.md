@@ -106,4 +106,4 @@ and etcd had one member on its shared disk.
 The last eight runs had 19,000 changes and 17,000 lookups, and no finding about a name. They had every kind of fault but slow and starved hosts, which a clean run just before them had. Four of them reported a message as late round a cut. In each case its receiver was
 in a `flush` or a `loads` that timed out, and at that light load no later message showed that it had arrived.
 
-To see that the checks can fail, we built a node with no sweep, no waiting for an outrun reader, and no voiding by readers. Six tests of `tests/api/test_published.py` failed, at least one for each, and the checker found the leak.
+To see that the checks can fail, we built a node with no sweep, no waiting for an outrun reader, and no voiding by readers. Six tests of `tests/names/test_published.py` failed, at least one for each, and the checker found the leak.

@@ -63,7 +63,7 @@ Three rules keep the result the same as pickle's:
 - **A message stands alone.** It names its classes and their fields, so the receiver's class may differ or be
   missing, with pickle's result. No table is agreed between workers, so none can be lost with one.
 
-`tests/api/test_bodies.py` compares 9,000 random bodies with pickle: types, bits, the order of attributes, sharing,
+`tests/messages/test_bodies.py` compares 9,000 random bodies with pickle: types, bits, the order of attributes, sharing,
 cycles, and which of the classes' own methods ran. It passed on Python 3.11, 3.12 and 3.13, with NumPy 1 and 2, and
 fails if hooks are not refused or not watched. It found that one odd first instance sent its class to pickle for good.
 

@@ -17,8 +17,8 @@ The fix of [bug 3104](../bugs/3104-an-unflushed-message-is-lost.md) made every c
 | Make `--no-direct` the default, and keep the code. | It still paid only on a load that no user has, as the last section shows. And it reached into every rule about mail, just as [those were to be rewritten](safe-mail.md). |
 | Remove it. | Chosen. Its last whole version is in 8aeee3aa. |
 
-Most of the removal was a revert of the commit that brought it. Its tests went too, but for three that were never about datagrams: those are in `tests/api/test_busy_messages.py`.
-A careless pattern also deleted `test_directories_of_old_saves.py`, whose name begins like theirs. It was noticed and restored within minutes.
+Most of the removal was a revert of the commit that brought it. Its tests went too, but for three that were never about datagrams: those are in `tests/messages/test_messages.py`.
+A careless pattern also deleted `saves/test_saves.py`, whose name begins like theirs. It was noticed and restored within minutes.
 
 ## What the removal gained by itself
 

@@ -17,7 +17,7 @@ The six have one cause. The sender never knew whether a second host had its mail
 | --- | --- |
 | The deputy keeps an evictable copy. | As it was. Repairs evict it (4062). |
 | The deputy holds its copy. | Tried before. It kept out puts and repairs (4151, 4152). |
-| Every long body is an ordinary put. | Not built. It fails on a drained host, with too few hosts, and between full ones, and unread bodies fill their sender's store. The first seven tests of `test_long_messages.py` are those scenes. They passed before this change, and pass now. |
+| Every long body is an ordinary put. | Not built. It fails on a drained host, with too few hosts, and between full ones, and unread bodies fill their sender's store. The first seven tests of `messages/test_delivery_under_faults.py` are those scenes. They passed before this change, and pass now. |
 | `send` returns at once, and the node puts a body that is late. | Not built. For a full receiver that is 3953 and 4152 again under another name, and nothing bounds the time that a large body is unsafe. |
 | The body goes ahead, and `send` returns once the receiver's host has it. It is put only if that host is silent. | Chosen. |
 

@@ -110,4 +110,4 @@ That holds for whichever thread makes the call, so it shows that the loop makes 
 | the same, after the last change to the node | 42,413 | 1,953; 138; 192 | held |
 | `--seed 3 --seconds 420 --memory 64M --puts 150 --aimed 0.3`, with deaths, drains, cuts and expulsions in between | 53,962 | 1,120; 29; none | held |
 
-The check never damages every copy of a value, or a copy whose other host fails. The simulator does both, and `tests/operations/test_spilling.py` the first.
+The check never damages every copy of a value, or a copy whose other host fails. The simulator does both, and `tests/keeping/test_spilling.py` the first.

@@ -33,4 +33,4 @@ The transport's timers are tokio's. Most only lead to another try. Those for han
 The easy way was one more fault that excuses long calls. That would have excused the very failures that we were looking for. Instead the check's own clock stands still for the 60 s, in every process, since the plan is known ahead.
 The judge needed no change, and sees a pause of 0.2 s that explains nothing.
 
-`tests/faults/test_suspension.py` keeps a dozen kinds of call under way through a stop of 22 s. It fails on the build before this one.
+`tests/membership/test_suspension.py` keeps a dozen kinds of call under way through a stop of 22 s. It fails on the build before this one.

@@ -50,7 +50,7 @@ Only the chosen ones were built. The rest were rejected on paper.
 
 ## Checks
 
-`tests/faults/test_teams_under_faults.py` passed 30 seeds with Python's ranks and 30 with C and Fortran among them. On cf8c3f30 both seeds that were tried left a rank waiting for good. `TEAM_SEEDS` sets how many it runs.
+`tests/arrays/test_repeated_calls.py` passed 30 seeds with Python's ranks and 30 with C and Fortran among them. On cf8c3f30 both seeds that were tried left a rank waiting for good. `TEAM_SEEDS` sets how many it runs.
 
 The audit's `spill-full` held in two runs of two, where it used to fail and not end. It does not hold if the judge allows no `Refused` in a run: in the first record one rank raised `StoreFull`, and its three fellows `Refused`, as these rules demand. So that clause stays. It now requires the refusal to name the rank whose put failed, and allows it in that step or the next.
 

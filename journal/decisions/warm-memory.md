@@ -69,7 +69,7 @@ Unmapping while the backup pulls (b72925e, removed in 3097e97) gave 477 and 631 
 - **Memory:** the pool, for 9 s. In `bytes` for 15 s with values up to 256 MB, the stores held 887 to 1,243 MB against 867 to 1,099, for the same CPU. Its gate passed after 7.7 s, and 4.6 before.
 - **Small values:** nothing that we could pin down. In 11 pairs of runs of 1 MB exchanges, the median was 1.31 to 1.99 ms before and 1.11 to 2.00 after. The p99 was worse in six of the seven pairs at a load over 55 (1.8 to 6.7 ms against 2.1 to 4.4), and level in the four
   at a load of 20 (1.6 to 2.5 against 2.0 to 2.5). It was worse in that one `bytes` run too (8.0 against 5.8), as was its floor (5.5 against 2.3). Choosing at random for each put within one run, opening and a mapping of its own gave the same p50 and p99, to 0.05 ms.
-- **Promise 5:** `moorings check` held for 120 s with killed nodes, cuts and an expelled worker, with its judge unchanged. `tests/operations/test_warm_memory.py` counts the kernel's blocks. A short host is tested through a false `/proc/meminfo`, and a
+- **Promise 5:** `moorings check` held for 120 s with killed nodes, cuts and an expelled worker, with its judge unchanged. `tests/keeping/test_memory.py` counts the kernel's blocks. A short host is tested through a false `/proc/meminfo`, and a
   cgroup only through its files' contents.
 
 Three of the store's own tests expected the old pool. Two waited for it to fall to a tenth: one now demands an empty file after `empty_pool`, and the other is replaced by tests of the new limits. The fence's test now allows 10 s, not 5, for its last ordinary value to go back.

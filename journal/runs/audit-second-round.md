@@ -16,7 +16,7 @@ make audit AUDIT=full              # under full load: 11 minutes on 32 cores
 ```
 
 It needs user namespaces, `ip` and etcd, and no root. It prints a verdict for each run, keeps the records and the nodes' logs, and exits with 0 only if
-every promise held. `AUDIT="--judge --records FOLDER"` judges one run again. `tests/faults/test_recorded_faults.py` makes two short runs, then doctors their
+every promise held. `AUDIT="--judge --records FOLDER"` judges one run again. `tests/judges/test_audit.py` makes two short runs, then doctors their
 records in over twenty ways, and the judge must object to each.
 
 ## The promises
@@ -257,7 +257,7 @@ In no run did a fetch give wrong bytes, or a listing lack a value that was held.
 
 - A value of up to 16 KiB may be carried, so an early free of it shows only in a fetch that fails.
 - Under load, memory is bounded only loosely. A leaked copy that no listing shows is caught at the end of the run.
-- There is no delay or loss of packets, since the kernel here had no `netem`, and no tampering, which `tests/operations/test_wire.py` has.
+- There is no delay or loss of packets, since the kernel here had no `netem`, and no tampering, which `tests/networks/test_security.py` has.
 - It has no slow disk, no starved CPU, no racks, no `moorings run`, and no C or Fortran.
 - When faults overlap, nearly any wait has a cause. The storms test what is lost, leaked or wrong, and hardly the waits.
 - Nothing says where a published object itself is kept, so any double death explains `ValueLost` from a `lookup`.

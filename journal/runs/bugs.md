@@ -534,7 +534,7 @@ The audit killed the backup a third of the way through puts of 1 to 2 GB, and 4 
 a link of 25 MB/s would need. But once the `Keep` is acknowledged the owner has nothing to say, so it never dials, and 2 GB is allowed 82 s. No check had put over 256 MB under a fault.
 
 A node now also goes round a peer whose link has just closed, or that has missed four renewals. Four such puts with the backup killed ended 1.0 to 1.5 s later, which includes sending it all again, and two with it paused, 4.4 and 6.0 s later.
-(`test_long_puts.py`) A pause is [now noticed in 0.4 s](../decisions/long-puts.md).
+(`puts/test_puts.py`) A pause is [now noticed in 0.4 s](../decisions/long-puts.md).
 
 ## An operator's cancel could leave a ticket that loads without its contents
 

@@ -52,8 +52,8 @@ The older test of moves allows for that, and so does this one.
 
 ## The changed tests
 
-The tests that now set their scenes by time, and not by a count of tries, assert what they did. `test_stranded_copies.py` is stricter, and `test_paused_workers.py` gives the host under test the same memory.
-`test_slow_hosts.py` has a new excuse, which holds only if the host's own log says that it is shut off. It then accepts either count, since the log is read after the answer.
+The tests that now set their scenes by time, and not by a count of tries, assert what they did. `fetches/test_lost_values.py` is stricter, and `handoffs/test_memory_after_faults.py` gives the host under test the same memory.
+`fetches/test_slow_links.py` has a new excuse, which holds only if the host's own log says that it is shut off. It then accepts either count, since the log is read after the answer.
 The layouts' test with no memory to spare was an expected failure, and must now pass, with an excuse that an independent search grants.
 Its later split of `Blocked` into `Blocked` and `Cornered` excuses the same layouts, and adds an expected failure for the second kind.
 

@@ -42,10 +42,10 @@ The last was left out: two seeds are too few to pay for a second order of hosts.
 | The excuse for a move in `trial/room.rs` | **Too wide.** A group whose newcomers followed each other for ever passed, since it asked only for a new one. Now the old check must pass at some audit within 15 s, and a short group is excused at none. |
 | `lacks_room` | **Wrong, and mended.** A member that is overfull refuses to replace a withheld copy, though that takes no more room. With only this change, seed 100402 of `--aimed --tight --actions 1500` passes on `8aeee3aa`. A member within its capacity is judged as before. |
 | `job_memory` in `test_repairs.py` and `client/repairs.rs` | As strict. They need a stuck repair, and new tests cover the default. |
-| `test_puts_on_default_memory.py` | As strict as is possible: both puts can't be saved. |
-| `test_warnings_of_no_room.py` | As strict, for what `status` now claims. It lost an expected failure. |
-| `test_room_among_repairs.py`, `test_moving_backups.py` | Stricter. |
-| `test_teams_with_full_backups.py`, `test_paused_workers.py` | As strict. Only the set-up changed, and it makes the same state as before. |
+| `keeping/test_memory.py` | As strict as is possible: both puts can't be saved. |
+| `keeping/test_repairs.py` | As strict, for what `status` now claims. It lost an expected failure. |
+| `keeping/test_repairs.py`, `keeping/test_backups.py` | Stricter. |
+| `arrays/test_repeated_calls.py`, `handoffs/test_memory_after_faults.py` | As strict. Only the set-up changed, and it makes the same state as before. |
 
 The stores of tight trials never overdraw, so random faults meet the moves but not the overdraft. Only `tests/layouts` and real nodes test that.
 

@@ -20,7 +20,7 @@ PYTHONPATH=tests unshare -rn .venv/bin/python -m audit.streams FOLDER --voters 3
 ```
 
 The judge has rules for each of the eight promises. Its only excuse is for a forced recovery: what the readers on its dead hosts saw may have been lost, and attempts are then not counted.
-`tests/faults/test_recorded_streams.py` is one short run, which then spoils its record in eight ways.
+`tests/streams/test_streams_under_faults.py` is one short run, which then spoils its record in eight ways.
 
 | cluster | faults | appends confirmed | verdict before the fixes |
 | --- | --- | --- | --- |

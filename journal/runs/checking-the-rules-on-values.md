@@ -36,8 +36,8 @@ None is a fault test or a judge.
 | test | verdict |
 | --- | --- |
 | Three in `test_numpy.py`, which had recorded a handle's printed form | As strict. They demand the element, and an empty text is still true with no fetch. |
-| Those of 856 and 421 in `test_silent_misreadings.py` | Only their marks went. |
-| That of 3903 in `test_unloadable_pickles.py` | Stricter: it demands a refusal, from four calls. |
-| One in `test_slabs.py` | Stricter: the refusal must be a `BufferError` too. |
+| Those of 856 and 421 in `values/test_values.py` | Only their marks went. |
+| That of 3903 in `values/test_classes.py` | Stricter: it demands a refusal, from four calls. |
+| One in `fetches/test_slices.py` | Stricter: the refusal must be a `BufferError` too. |
 
 A new test that a program's own ticket holds waited less long than an ended ticket's handle lingers. It now waits longer.

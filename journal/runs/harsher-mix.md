@@ -34,7 +34,7 @@ The 16 had 175,967 puts, 31,811 loads and 803 expulsions, and no `ValueLost`. On
 292 had an addressee and 21 a partial cut of the caller's host, and in the other 22 all of a group's keepers were out. Seven more took 5 to 10 s, where faults overlapped.
 With any one of seed 206's 23 faults of hosts taken out of its record, the verdict is red in 21 cases.
 
-A seed fixes the faults and not the load, so `tests/faults/test_overlapping_faults.py` scripts the three stories. Each passes now, and was run once on `84e6679`:
+A seed fixes the faults and not the load, so `tests/membership/test_lost_hosts.py` scripts the three stories. Each passes now, and was run once on `84e6679`:
 
 | story | on `84e6679` |
 | --- | --- |
@@ -58,7 +58,7 @@ The new episodes `lose-two-apart` and `partial-long` are red on `84e6679` too, w
   The judge now sees the free itself, since the value goes missing from the listings.
 - **The first runs of the new episodes showed little**, since the two hosts that died shared no value. The verdict now counts the groups that were hit, and the test
   demands some. We chose that run's seed by its plan, for hosts that share. The count itself first missed a host that had just joined, and that record was judged again.
-- **Two cores are untried.** We pinned `tests/faults/test_check.py` to two cores that other work was using too, at a load of about 87 on 32. Eight of its 17 tests failed: all seven clean runs, and `KeepDisowned`.
+- **Two cores are untried.** We pinned `tests/judges/test_check.py` to two cores that other work was using too, at a load of about 87 on 32. Eight of its 17 tests failed: all seven clean runs, and `KeepDisowned`.
   Nodes there could not even renew their leases, so we take that for starvation, but did not go through the violations.
 
 `SameStoreAfterRestart` showed on real processes by a single load, which is too near to chance for a test. It and the other flaws are left to the simulator and the model.

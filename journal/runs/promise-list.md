@@ -57,19 +57,19 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P15.** Nothing is freed early because a host or the log's leader is silent. [promises]
   - **Held** in run A. Audit: *nothing is freed early*.
 - **P16.** A call with a `timeout` ends by it, not counting time for which its process was stopped. A waiting call releases the GIL and answers Ctrl-C. [api]
-  - **Tests only.** Tests: [`test_waits.py`](../../tests/faults/test_waits.py), [`test_signals.py`](../../tests/api/test_signals.py).
+  - **Tests only.** Tests: [`test_waits.py`](../../tests/membership/test_waits.py), [`test_signals.py`](../../tests/processes/test_signals.py).
 - **P17.** With no timeout, a wait for room ends after 20 s, for the log's leader after 10 s, for a name's holder after 30 s, and for another host after 45 s plus the bytes at 5 MiB/s. Only `recv`, a `send` to a slow receiver, and calls on a node that has lost its lease wait without end. [api]
-  - **Tests only.** Tests: [`test_waits.py`](../../tests/faults/test_waits.py).
+  - **Tests only.** Tests: [`test_waits.py`](../../tests/membership/test_waits.py).
 - **P18.** A worker's id and a value's id are never used again. [api]
   - **Held** in run A. Audit: *ids are not reused*.
 - **P19.** A worker is thread-safe. A forked child can't use its parent's workers or handles (`BadHandle`), can connect by itself, and keeps correct inherited arrays. [api, process-pools]
-  - **Tests only.** Tests: [`test_forks_beside_threads.py`](../../tests/api/test_forks_beside_threads.py), [`test_inherited_arrays.py`](../../tests/api/test_inherited_arrays.py).
+  - **Tests only.** Tests: [`test_forks_and_exits.py`](../../tests/processes/test_forks_and_exits.py), [`test_inherited_arrays.py`](../../tests/processes/test_inherited_arrays.py).
 - **P107.** A worker stays in the cluster until it is closed or its process ends, even if nothing refers to it. [api]
-  - **Tests only.** Tests: [`test_finalizers.py`](../../tests/api/test_finalizers.py).
+  - **Tests only.** Tests: [`test_exchange.py`](../../tests/handoffs/test_exchange.py).
 - **P125.** A call that is interrupted while it waits, pickles or unpickles has done nothing. Moorings installs no tracing, audit hook or signal handler. [api]
-  - **Tests only.** Tests: [`test_signals.py`](../../tests/api/test_signals.py).
+  - **Tests only.** Tests: [`test_signals.py`](../../tests/processes/test_signals.py).
 - **P126.** A future's callback may wait for another future. [api]
-  - **Tests only.** Tests: [`test_futures.py`](../../tests/api/test_futures.py).
+  - **Tests only.** Tests: [`test_forks_and_exits.py`](../../tests/processes/test_forks_and_exits.py).
 
 ## Saving
 
@@ -88,7 +88,7 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P26.** `ValueLost` is final: once a host has raised it for a value, every later fetch there, whole or in part, through a handle with no bytes of its own, raises it too. [promises]
   - **Held** in run A. Audit: *lost is final*.
 - **P27.** After `NotSaved` no handle exists, and the memory is reclaimed. [api]
-  - **Held** in run E (`three-hosts`). Tests: [`test_limits.py`](../../tests/api/test_limits.py).
+  - **Held** in run E (`three-hosts`). Tests: [`test_exchange.py`](../../tests/handoffs/test_exchange.py).
 - **P28.** A put that finds no room waits up to 20 s and raises `StoreFull`, and only if a store is really full. Nothing saved is ever evicted. [api, cluster, promises]
   - **Held** in run B (`spill-full`). Audit: *errors have causes*.
 - **P29.** `put_async` has copied the value when it returns. Writes to a draft after `seal` don't reach the value. [api]
@@ -98,16 +98,16 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P31.** Backups go to another rack where there is one that is not slow. With three racks, the loss of any one loses nothing, and does not stop the log. [cluster]
   - **Held** in run D. Scenes: `arbiter-racks`, `voters-racks`.
 - **P105.** Values never change. A stray write to a fetched array faults, and one to a `writable` fetch reaches no other. [limits, security, other-arrays]
-  - **Tests only.** Tests: [`test_writable.py`](../../tests/api/test_writable.py).
+  - **Tests only.** Tests: [`test_fetches.py`](../../tests/fetches/test_fetches.py).
 - **P134.** Smaller puts and backups give way to a large one while its room is coming free. [cluster]
-  - **Tests only.** Tests: [`test_waiting_for_room.py`](../../tests/api/test_waiting_for_room.py).
+  - **Tests only.** Tests: [`test_waiting_for_room.py`](../../tests/puts/test_waiting_for_room.py).
 - **P150.** An open ticket is refused with `StoreFull`, and not confirmed with one copy, if no other host has room. [promises]
   - **Tests only.** Tests: [`unreadable.rs`](../../crates/protocol/tests/unreadable.rs).
 
 ## Fetching
 
 - **P32.** A fetch gives the dtype, shape, order and mask that were put, read-only. `nbytes`, `shape` and `dtype` of the handle agree with it. [api]
-  - **Tests only.** Tests: [`test_values.py`](../../tests/api/test_values.py).
+  - **Tests only.** Tests: [`test_values.py`](../../tests/values/test_values.py).
 - **P33.** `h[index]`, `fetch_slab` and `fetch_rows` equal the same index of the whole value. `fetch_async`, `fetch_many`, `np.asarray` and `np.from_dlpack` equal `fetch`, but `np.asarray` refuses masked elements. [api]
   - **Held** in run A. `np.asarray`, DLPack and `fetch_rows` are not in the load. Audit: *exact bytes*.
 - **P34.** A fetched array stays correct for as long as the program keeps it: after `drop`, `close`, an expulsion or its node's death. [promises, api]
@@ -115,19 +115,19 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P35.** Nothing that an expelled worker writes can reach another value. [promises]
   - **Held** in run D. Scenes: `fused`.
 - **P36.** Damage on the wire is detected, and nothing wrong is delivered. [promises, security]
-  - **Tests only.** Tests: [`test_wire.py`](../../tests/operations/test_wire.py), [`test_check.py`](../../tests/faults/test_check.py).
+  - **Tests only.** Tests: [`test_security.py`](../../tests/networks/test_security.py), [`test_check.py`](../../tests/judges/test_check.py).
 - **P37.** A full host can still fetch. A node uses at most 1.25 times `--memory` plus one value for that, and never more than 2.25 times. [cluster, limits]
-  - **Tests only.** Tests: [`test_full_hosts.py`](../../tests/faults/test_full_hosts.py), [`test_waiting_for_room.py`](../../tests/api/test_waiting_for_room.py).
+  - **Tests only.** Tests: [`test_waiting_for_room.py`](../../tests/puts/test_waiting_for_room.py), [`test_waiting_for_room.py`](../../tests/puts/test_waiting_for_room.py).
 - **P38.** A carried handle has its own bytes, needs no keeper, and works wherever it goes. A ticket with no other handle loads even after it has ended. [promises]
-  - **Tests only.** Tests: [`test_carried.py`](../../tests/api/test_carried.py).
+  - **Tests only.** Tests: [`test_carried_values.py`](../../tests/handoffs/test_carried_values.py).
 - **P39.** A handle that was dropped raises `HandleDropped`. A second drop does nothing. Each handle that is received, loaded or copied is dropped by itself. [api]
-  - **Tests only.** Tests: [`test_values.py`](../../tests/api/test_values.py).
+  - **Tests only.** Tests: [`test_values.py`](../../tests/values/test_values.py).
 - **P106.** Handles to one value are equal and hash alike. A handle may be dropped while `fetch_async` runs. An index that is not basic raises `BadIndex`, and `np.asarray` of anything but an array `Refused`. [api]
-  - **Tests only.** Tests: [`test_values.py`](../../tests/api/test_values.py).
+  - **Tests only.** Tests: [`test_values.py`](../../tests/values/test_values.py).
 - **P138.** A handle never passes for its elements. `==` with a number, or with text for an array of text, raises `TypeError`, and so does `bool` of a single element that is not an array of no dimensions. [api]
-  - **Tests only.** Tests: [`test_numpy.py`](../../tests/integrations/test_numpy.py).
+  - **Tests only.** Tests: [`test_numpy.py`](../../tests/values/test_numpy.py).
 - **P142.** A worker's fetches carry at most 1 MiB. Past 1 MiB in one body, the rest are put again, and arrive. [api]
-  - **Tests only.** Tests: [`test_carried.py`](../../tests/api/test_carried.py).
+  - **Tests only.** Tests: [`test_carried_values.py`](../../tests/handoffs/test_carried_values.py).
 
 ## Messages
 
@@ -142,21 +142,21 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P44.** `recv(sender=, tag=)` takes the oldest match and leaves the rest in order. With `sender`, it raises `PeerGone` once that worker has gone, after every message that reached this host. [api]
   - **Held** in run A. Audit: *chosen*.
 - **P45.** `send` blocks only for a slow receiver, an unknown name, or while its node can't tell who has a name. Other senders' messages can't hold up a `recv` that names its sender. [api]
-  - **Tests only.** Tests: [`test_choosing.py`](../../tests/api/test_choosing.py).
+  - **Tests only.** Tests: [`test_messages.py`](../../tests/messages/test_messages.py).
 - **P46.** A body that can't be unpickled raises `BadMessage`, and affects no other message. [api]
-  - **Tests only.** Tests: [`test_messages.py`](../../tests/api/test_messages.py).
+  - **Tests only.** Tests: [`test_messages.py`](../../tests/messages/test_messages.py).
 - **P47.** Whoever holds a container, a message or a ticket with it, holds every value that can be reached from it. A lost value in there fails only its own fetch. [promises, api]
   - **Held** in run A. Audit: *saved values survive*, *nothing is freed early*.
 - **P48.** When two hosts can't reach each other and a third reaches both, all goes through the third after about 1.3 s. No call fails, and no message takes over 3 s. [cluster, promises]
   - **Held** in run A. Audit: *detours are prompt*.
 - **P108.** In `recv(sender=)` a name means its present holder, and a `recv` that is waiting follows a take-over. While nobody has the name, it means the last holder. [api]
-  - **Tests only.** Tests: [`test_choosing.py`](../../tests/api/test_choosing.py).
+  - **Tests only.** Tests: [`test_messages.py`](../../tests/messages/test_messages.py).
 - **P131.** A lost message fails every flush that is under way, and one flush of each thread or task that had sent to that receiver. [api]
-  - **Tests only.** Tests: [`test_flushing.py`](../../tests/api/test_flushing.py).
+  - **Tests only.** Tests: [`test_messages.py`](../../tests/messages/test_messages.py).
 - **P132.** A message that is larger than its receiver's store raises `StoreFull` there, its handles are dropped, and later ones arrive. [errors]
-  - **Tests only.** Tests: [`test_waiting_for_room.py`](../../tests/api/test_waiting_for_room.py).
+  - **Tests only.** Tests: [`test_waiting_for_room.py`](../../tests/puts/test_waiting_for_room.py).
 - **P137.** While Moorings pickles an object, any other pickling of a handle on that thread raises `Refused`, and leaves nothing held. [api]
-  - **Tests only.** Tests: [`test_inner_pickles.py`](../../tests/api/test_inner_pickles.py).
+  - **Tests only.** Tests: [`test_classes.py`](../../tests/values/test_classes.py).
 - **P152.** A direct message keeps every promise above. A lost datagram only delays it, by up to 0.3 s. [cluster, fine-print]
   - **Held** in run A. The delay was not timed. Audit: *messages arrive*, *once and in order*.
 
@@ -178,7 +178,7 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P158.** If a rank has gone, its neighbours raise `PeerGone`. None hangs. [global-arrays, fine-print]
   - **Held** in run A. Audit: *errors have causes*, *calls end*.
 - **P159.** `put_global` gives its root every rank's tile, and `fetch_parts`, `to_dask` and `to_xarray` the same elements as an index. Tiles that overlap or differ in dtype are refused. [api]
-  - **Tests only.** Tests: [`test_global_arrays.py`](../../tests/api/test_global_arrays.py), [`test_teams.py`](../../tests/api/test_teams.py).
+  - **Tests only.** Tests: [`test_global_arrays.py`](../../tests/arrays/test_global_arrays.py), [`test_teams.py`](../../tests/arrays/test_teams.py).
 
 ## Saves
 
@@ -189,11 +189,11 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P162.** A load that returns has published every saved name, with the bytes that were saved. Both calls are safe to repeat. [api]
   - **Held** in run A. That loaded values are freed is judged only at a run's end. Audit: *a load gives the bytes that were saved*.
 - **P163.** A load refuses a damaged save, and one that fails publishes all the names or none. A full disk leaves the previous save whole. [api, checkpoints]
-  - **Tests only.** Tests: [`test_saves.py`](../../tests/api/test_saves.py), [`test_saves_under_faults.py`](../../tests/faults/test_saves_under_faults.py).
+  - **Tests only.** Tests: [`test_saves.py`](../../tests/saves/test_saves.py), [`test_saves_under_faults.py`](../../tests/saves/test_saves_under_faults.py).
 - **P164.** A save loads in a cluster of any size, and in every later release. NumPy reads its arrays without Moorings. [checkpoints, save-format]
-  - **Tests only.** Tests: [`test_saves.py`](../../tests/api/test_saves.py).
+  - **Tests only.** Tests: [`test_saves.py`](../../tests/saves/test_saves.py).
 - **P165.** `moorings run --checkpoint` loads at the start, and saves after an exit with 0 or a `SIGUSR1`. [checkpoints]
-  - **Tests only.** Tests: [`test_checkpoints.py`](../../tests/operations/test_checkpoints.py).
+  - **Tests only.** Tests: [`test_checkpoints.py`](../../tests/saves/test_checkpoints.py).
 
 ## Tickets
 
@@ -214,13 +214,13 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P56.** With one keeper silent, a ticket call waits at most 5 s plus the time to copy that group. [promises]
   - **Held** in run A. Audit: *waits have causes*.
 - **P57.** A malformed ticket, or one from another cluster, raises `BadHandle`. [api]
-  - **Tests only.** Tests: [`test_tickets.py`](../../tests/api/test_tickets.py).
+  - **Tests only.** Tests: [`test_tickets.py`](../../tests/tickets/test_tickets.py).
 - **P130.** A lone host, or one whose only peers are drained, refuses to make an open ticket, with `NotSaved`. [promises]
-  - **Tests only.** Tests: [`test_limits.py`](../../tests/api/test_limits.py).
+  - **Tests only.** Tests: [`test_exchange.py`](../../tests/handoffs/test_exchange.py).
 - **P141.** A handle from a plain pickle that is collected unused holds its value for 3 s more, so an interrupted `pickle.loads` can be tried again. [api]
-  - **Tests only.** Tests: [`test_interruptions.py`](../../tests/api/test_interruptions.py).
+  - **Tests only.** Tests: [`test_interruptions.py`](../../tests/processes/test_interruptions.py).
 - **P143.** `--ticket-ttl` ends tickets and pickles that have no `ttl`, but not reusable ones. [api]
-  - **Tests only.** Tests: [`test_ticket_ends.py`](../../tests/api/test_ticket_ends.py).
+  - **Tests only.** Tests: [`test_tickets.py`](../../tests/tickets/test_tickets.py).
 
 ## Workers, names and expulsion
 
@@ -248,15 +248,15 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P67.** Values that a silent host owns, backs up or may hold are freed within 15 s of its return or expulsion. Every other value is freed on time. A host that was away frees its own copies within 15 s of its return. [promises, brief]
   - **Held** in run A. Audit: *freed on time*.
 - **P68.** `close`, a normal exit, a crash, garbage collection and the end of `with` all let go as `drop` does. [api, start]
-  - **Tests only.** Tests: [`test_finalizers.py`](../../tests/api/test_finalizers.py).
+  - **Tests only.** Tests: [`test_exchange.py`](../../tests/handoffs/test_exchange.py).
 - **P69.** A worker that is paused until it is expelled keeps only its arrays and drafts, and loses the room of its unfinished calls. [limits]
-  - **Broken** in a known case, by bug [94](../bugs/094-a-killed-nodes-memory.md). Tests: [`test_paused_workers.py`](../../tests/faults/test_paused_workers.py).
+  - **Broken** in a known case, by bug [94](../bugs/094-a-killed-nodes-memory.md). Tests: [`test_memory_after_faults.py`](../../tests/handoffs/test_memory_after_faults.py).
 - **P70.** If a node is killed, its workers free its memory around the arrays that they keep. [limits]
-  - **Broken** in a known case, by bug [94](../bugs/094-a-killed-nodes-memory.md). Tests: [`test_inherited_arrays.py`](../../tests/api/test_inherited_arrays.py).
+  - **Broken** in a known case, by bug [94](../bugs/094-a-killed-nodes-memory.md). Tests: [`test_inherited_arrays.py`](../../tests/processes/test_inherited_arrays.py).
 - **P71.** `moorings ls` shows every held value that is not carried, as long as one keeper answers, and none that is past its 15 s. `moorings why` names every holder, and `stats()` counts each value once. [promises, watching]
   - **Held** in run A. `why` was not asked. Audit: *nothing is freed early*, *freed on time*.
 - **P118.** Freed pages go back at once when the host or its cgroup is short of memory, and `--reserve` never goes back. [cluster]
-  - **Tests only.** Tests: [`test_warm_memory.py`](../../tests/operations/test_warm_memory.py).
+  - **Tests only.** Tests: [`test_memory.py`](../../tests/keeping/test_memory.py).
 
 ## Published names
 
@@ -273,7 +273,7 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P77.** Handles that were looked up stay valid when the name is replaced or removed, and the replaced object is then freed by itself. [api, checkpoints]
   - **Held** in run A. Audit: *nothing is freed early*, *freed on time*.
 - **P114.** `moorings cancel` and `moorings unpublish` free what they name. `lookup` waits for an unknown name for its `timeout`, `published` is sorted, and `unpublish` says whether there was such a name. [watching, api]
-  - **Tests only.** Tests: [`test_published.py`](../../tests/api/test_published.py).
+  - **Tests only.** Tests: [`test_published.py`](../../tests/names/test_published.py).
 - **P120.** A published object replaces the old one only when it is safe, with all its copies. [checkpoints]
   - **Held** in run A. Audit: *saved values survive*.
 
@@ -292,40 +292,40 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P147.** After a recovery that may have lost entries, calls about published names, and loads of tickets that seem to have ended, raise `Unavailable` until `recover --accept`. With no leader they raise it too, naming the missing voters. [cluster]
   - **Held** in run D, by a reading of its record: [the judge objected](#what-the-judges-objected-to), and was wrong. Scenes: `voters-lost`.
 - **P148.** Only `init` founds a cluster, and it is refused where there is one. [cluster]
-  - **Tests only.** Tests: [`test_founding.py`](../../tests/operations/test_founding.py).
+  - **Tests only.** Tests: [`test_founding.py`](../../tests/membership/test_founding.py).
 
 ## Running a cluster
 
 - **P82.** `moorings expel` without `--dead` loses no saved value. `--dead` is refused for a host that answers. [cluster]
-  - **Tests only.** Tests: [`test_expelling.py`](../../tests/faults/test_expelling.py).
+  - **Tests only.** Tests: [`test_expelling.py`](../../tests/membership/test_expelling.py).
 - **P83.** A node whose secret, wire version, `--expel-after`, `--copies` or `--encrypt-values` differs from its cluster's refuses to join. [cluster, limits]
-  - **Tests only.** Tests: [`test_founding.py`](../../tests/operations/test_founding.py).
+  - **Tests only.** Tests: [`test_founding.py`](../../tests/membership/test_founding.py).
 - **P95.** `LocalCluster`, `moorings up` and `moorings run` stop their nodes when they end in any way, and leave nothing behind. `run` exits with its command's code. [api, cluster]
-  - **Tests only.** Tests: [`test_processes.py`](../../tests/api/test_processes.py), [`test_run.py`](../../tests/operations/test_run.py).
+  - **Tests only.** Tests: [`test_forks_and_exits.py`](../../tests/processes/test_forks_and_exits.py), [`test_run.py`](../../tests/launching/test_run.py).
 - **P102.** Hosts can join at any time, and a restart brings a drained host back. [cluster]
   - **Held** in run B (`workers`). Audit: *errors have causes*.
 - **P103.** A capped link, lost packets or a starved node need no action to keep the other hosts going. The slow host keeps what it has. [cluster]
   - **Broken** in a known case, by bug [912](../bugs/912-two-walled-hosts.md). The audit's run `slow` was left out. Audit: *errors have causes*, *waits have causes*.
 - **P104.** `moorings run` passes signals on, and its nodes stay up while the command deals with them. If a node's process ends, the others carry on, and are told that it is dead. [cluster]
-  - **Tests only.** Tests: [`test_run.py`](../../tests/operations/test_run.py).
+  - **Tests only.** Tests: [`test_run.py`](../../tests/launching/test_run.py).
 - **P115.** `status`, `stats()` and the metrics count the values that are short of a backup, unavailable or lost, and name absent keepers, broken pairs and slow hosts. [watching]
-  - **Tests only.** Tests: [`test_watching.py`](../../tests/operations/test_watching.py).
+  - **Tests only.** Tests: [`test_page_and_metrics.py`](../../tests/watching/test_page_and_metrics.py).
 - **P119.** `moorings check` exits with 0 only if every promise held. [promises]
-  - **Tests only.** Tests: [`test_check.py`](../../tests/faults/test_check.py).
+  - **Tests only.** Tests: [`test_check.py`](../../tests/judges/test_check.py).
 - **P121.** An operator's command that has failed or was interrupted is not carried out later, unless it says that its outcome is unknown. [cluster]
-  - **Tests only.** Tests: [`test_late_commands.py`](../../tests/faults/test_late_commands.py).
+  - **Tests only.** Tests: [`test_expelling.py`](../../tests/membership/test_expelling.py).
 - **P122.** A host that can't be dialled, or can't dial, is warned of within about 9 s. Its copies move, no put or drain relies on it, its own puts raise `NotSaved`, and it is used again once that is mended. [cluster]
-  - **Broken** in a known case, by bug [912](../bugs/912-two-walled-hosts.md). Tests: [`test_shut_off_hosts.py`](../../tests/faults/test_shut_off_hosts.py).
+  - **Broken** in a known case, by bug [912](../bugs/912-two-walled-hosts.md). Tests: [`test_shut_off_hosts.py`](../../tests/networks/test_shut_off_hosts.py).
 - **P123.** A drain that fails is undone. One that has finished lasts until the node is restarted. [cluster]
-  - **Tests only.** Tests: [`test_growing_and_draining.py`](../../tests/operations/test_growing_and_draining.py).
+  - **Tests only.** Tests: [`test_drains.py`](../../tests/leaving/test_drains.py).
 - **P124.** A process that wakes to find a new node at its address exits, and harms nothing. [cluster]
-  - **Tests only.** Tests: [`test_expelling.py`](../../tests/faults/test_expelling.py).
+  - **Tests only.** Tests: [`test_expelling.py`](../../tests/membership/test_expelling.py).
 - **P133.** `status` names the hosts whose copies would not fit on the others. [cluster, watching]
-  - **Tests only.** Tests: [`test_spilling.py`](../../tests/operations/test_spilling.py).
+  - **Tests only.** Tests: [`test_spilling.py`](../../tests/keeping/test_spilling.py).
 - **P149.** Nodes can be restarted in turn, by any signal, with no wait but for a ready line with no `warning`. No value, open ticket or published name is lost. [cluster]
   - **Held** in run D. The ready line has gained a warning since then. Scenes: `arbiter-restarts`, `voters-restarts`.
 - **P151.** A drain that can't reach enough hosts for 45 s fails, and names the dial. [cluster]
-  - **Tests only.** Tests: [`test_growing_and_draining.py`](../../tests/operations/test_growing_and_draining.py).
+  - **Tests only.** Tests: [`test_drains.py`](../../tests/leaving/test_drains.py).
 
 ## Spilling
 
@@ -338,9 +338,9 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P87.** A dropped value leaves the disk as promptly as memory. The directory looks empty, its room is free when the node ends, and nothing comes back after a restart. [cluster]
   - **Held** in run A. Audit: *disks are freed*.
 - **P127.** A read error is not damage: the file is kept, and a block counts as bad only if it keeps failing for `--expel-after` while the disk works. [cluster]
-  - **Tests only.** Tests: [`test_spilling.py`](../../tests/operations/test_spilling.py).
+  - **Tests only.** Tests: [`test_spilling.py`](../../tests/keeping/test_spilling.py).
 - **P135.** On a host that spills, a put does not wait for a long fetch. [cluster]
-  - **Tests only.** Tests: [`test_waiting_for_room.py`](../../tests/api/test_waiting_for_room.py).
+  - **Tests only.** Tests: [`test_waiting_for_room.py`](../../tests/puts/test_waiting_for_room.py).
 
 ## asyncio and other tools
 
@@ -349,44 +349,44 @@ Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have
 - **P89.** A cancelled call loses no message and leaks nothing: a `recv` has taken nothing, a `send` has sent nothing (unless it has thousands of handles), a `loads` can be tried again, and the rest have let go of all that they had. [asyncio]
   - **Held** in run A. Audit: *freed on time*, *messages arrive*, *a cancelled send sends nothing*.
 - **P90.** A handle can be an argument or a result in process pools, with any start method, and the result outlives the process that made it. [process-pools]
-  - **Tests only.** Tests: [`test_pools.py`](../../tests/integrations/test_pools.py).
+  - **Tests only.** Tests: [`test_pools.py`](../../tests/pools/test_pools.py).
 - **P91.** With `moorings.dask`, retries, cancelling, work stealing and killed workers free nothing early and leave nothing behind. [dask]
-  - **Tests only.** Tests: [`test_dask.py`](../../tests/integrations/test_dask.py).
+  - **Tests only.** Tests: [`test_tasks.py`](../../tests/with_dask/test_tasks.py).
 - **P92.** With `moorings.mpi`, the sender may drop or leave as soon as the call returns. If a rank fails in a collective, the others raise and don't hang. [mpi]
-  - **Tests only.** Tests: [`test_mpi.py`](../../tests/integrations/test_mpi.py).
+  - **Tests only.** Tests: [`test_mpi.py`](../../tests/languages/test_mpi.py).
 - **P93.** In C and Fortran, a fetched array stays valid until `moorings_unpin`, even after a drop or the node's death, and has the shape and order that the table gives. [c-and-fortran]
-  - **Tests only.** Tests: [`test_c.py`](../../tests/integrations/test_c.py), [`test_fortran.py`](../../tests/integrations/test_fortran.py).
+  - **Tests only.** Tests: [`test_c.py`](../../tests/languages/test_c.py), [`test_fortran.py`](../../tests/languages/test_fortran.py).
 - **P94.** An xarray object comes back identical, with its coordinates, attributes and encoding. [xarray]
-  - **Tests only.** Tests: [`test_xarray.py`](../../tests/integrations/test_xarray.py).
+  - **Tests only.** Tests: [`test_xarray.py`](../../tests/values/test_xarray.py).
 - **P109.** Lambdas, and a notebook's functions and classes, travel with their definitions and the handles in them. Running a cell again stops the clusters that it started before. [notebooks]
-  - **Tests only.** Tests: [`test_notebooks.py`](../../tests/integrations/test_notebooks.py).
+  - **Tests only.** Tests: [`test_cells.py`](../../tests/notebooks/test_cells.py).
 - **P110.** C and Fortran store the elements that they are given, even of a section with gaps, and share messages, tickets and names with Python. [c-and-fortran]
-  - **Broken** in known cases, by bugs [30](../bugs/030-fortran-argument-forms.md), [429](../bugs/429-fortran-forms.md) and [1424](../bugs/1424-an-empty-fortran-expression.md). Tests: [`test_fortran.py`](../../tests/integrations/test_fortran.py).
+  - **Broken** in known cases, by bugs [30](../bugs/030-fortran-argument-forms.md), [429](../bugs/429-fortran-forms.md) and [1424](../bugs/1424-an-empty-fortran-expression.md). Tests: [`test_fortran.py`](../../tests/languages/test_fortran.py).
 - **P111.** With `moorings.dask`, a task's arguments live until Dask forgets the task, and its result until Dask releases it. A handle that could not be passed on never gives another value's bytes. [dask]
-  - **Tests only.** Tests: [`test_dask.py`](../../tests/integrations/test_dask.py).
+  - **Tests only.** Tests: [`test_tasks.py`](../../tests/with_dask/test_tasks.py).
 - **P112.** With `moorings.mpi`, a message keeps its values until it is received or its receiver is gone. A send to a rank that has gone raises `PeerGone`. [mpi]
-  - **Tests only.** Tests: [`test_mpi.py`](../../tests/integrations/test_mpi.py).
+  - **Tests only.** Tests: [`test_mpi.py`](../../tests/languages/test_mpi.py).
 - **P113.** What is selected from the lazy object of `moorings.xarray.store` equals that selection of the original. Its handles are dropped when it is garbage. [xarray]
-  - **Tests only.** Tests: [`test_xarray.py`](../../tests/integrations/test_xarray.py).
+  - **Tests only.** Tests: [`test_xarray.py`](../../tests/values/test_xarray.py).
 - **P166.** An array of PyTorch, JAX or another library comes back with its elements, and as the type that the guide gives. [other-arrays]
-  - **Tests only.** Tests: [`test_libraries.py`](../../tests/integrations/test_libraries.py).
+  - **Tests only.** Tests: [`test_libraries.py`](../../tests/values/test_libraries.py).
 - **P139.** A process has one copy of a travelling class, which the latest load fills in. A load never changes a class that this process defined. [notebooks]
-  - **Tests only.** Tests: [`test_classes.py`](../../tests/api/test_classes.py).
+  - **Tests only.** Tests: [`test_classes.py`](../../tests/values/test_classes.py).
 - **P140.** A function or class from another minor version of Python raises `Refused`, naming both. [notebooks]
-  - **Tests only.** Tests: [`test_two_pythons.py`](../../tests/integrations/test_two_pythons.py).
+  - **Tests only.** Tests: [`test_two_pythons.py`](../../tests/languages/test_two_pythons.py).
 
 ## Security
 
 - **P96.** Nobody without the secret can run code in a cluster, change its data or join it. A node refuses to listen beyond loopback without one. [security, errors]
-  - **Tests only.** Tests: [`test_security.py`](../../tests/operations/test_security.py).
+  - **Tests only.** Tests: [`test_security.py`](../../tests/networks/test_security.py).
 - **P97.** Between hosts nothing can be altered, replayed or reordered unnoticed. Nothing can be read but the elements of a plain array, and not those with `--encrypt-values`. [security]
-  - **Tests only.** Tests: [`test_wire.py`](../../tests/operations/test_wire.py).
+  - **Tests only.** Tests: [`test_security.py`](../../tests/networks/test_security.py).
 - **P99.** A node serves only its own user, and a worker refuses another user's node. Values and spilled copies have no name in any filesystem. [security]
-  - **Tests only.** Tests: [`test_security.py`](../../tests/operations/test_security.py).
+  - **Tests only.** Tests: [`test_security.py`](../../tests/networks/test_security.py).
 - **P100.** The page never serves a value's bytes and can change nothing. Beyond loopback it needs its token. [security]
-  - **Tests only.** Tests: [`test_watching.py`](../../tests/operations/test_watching.py).
+  - **Tests only.** Tests: [`test_page_and_metrics.py`](../../tests/watching/test_page_and_metrics.py).
 - **P101.** Garbage on a port, a socket or a worker's shared memory closes only that connection, or expels only that worker. Strangers' connections don't keep members out. [security]
-  - **Tests only.** Tests: [`test_security.py`](../../tests/operations/test_security.py).
+  - **Tests only.** Tests: [`test_security.py`](../../tests/networks/test_security.py).
 
 ## Withdrawn since `358d5260`
 

@@ -58,7 +58,7 @@ Its scene `voters-lost` needs 188 s of load, and was stopped after about 135 s f
 
 ## The judge of random histories of saves
 
-The commit "Doubt no save that an ancestor has loaded" only tightens `test_random_histories_of_saves.py`: the new grounds for a refusal imply the earlier ones, one assertion is added, and no random draw changes.
+The commit "Doubt no save that an ancestor has loaded" only tightens `saves/test_random_histories.py`: the new grounds for a refusal imply the earlier ones, one assertion is added, and no random draw changes.
 
 Against 8aeee3aa, it keeps every assertion about what is lost, removed or brought back, and adds some. It is weaker in one way, which is the change in behaviour itself: a load of a directory may be refused.
 The old file fails 2 of its 6 seeds on today's code, both by that refusal, and the new one passes those 6. Where a load is refused, the old assertions run on a copy with the doubts erased,

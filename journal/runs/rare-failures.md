@@ -131,7 +131,7 @@ To find the rest of that kind, we read each test that asks for a value's keepers
 
 | scene | what was wrong | now |
 | --- | --- | --- |
-| Four in `test_watching.py`, `put_until` in `test_overlapping_faults.py`, `test_containers_mended_twice.py`, `test_repairs_beside_drafts.py` | They put until they had certain keepers, but only 20 to 1,000 times. After one stall, puts go round a host for 3 s, and all the tries can fit in that. | They try for 30 s or more, most through one helper, `kept_by`. |
+| Four in `watching/test_page_and_metrics.py`, `put_until` in `membership/test_lost_hosts.py`, `handoffs/test_nests.py`, `keeping/test_repairs.py` | They put until they had certain keepers, but only 20 to 1,000 times. After one stall, puts go round a host for 3 s, and all the tries can fit in that. | They try for 30 s or more, most through one helper, `kept_by`. |
 | `test_values_survive_a_death_10_s_after_their_spilled_backups_were_damaged` | It took each aimed put to land where it was aimed. | Each of the twenty does. |
 | `test_its_room_comes_back_and_it_harms_nobody_when_it_resumes[fetch_many-alone]` | Its third host must have none of 300 values, and the first two were full enough to move them there. | Those two have more room. |
 

@@ -12,8 +12,8 @@ adapters, and the tickets of C and Fortran. Of the node it read only how deliver
 
 | bug | how it showed | cause | fix | test |
 | --- | --- | --- | --- | --- |
-| 1750, an early free | A container that had been fetched, submitted to Dask and dropped raised `HandleExpired` in its task. So did one in a dataset or a shuffle. | The adapter held nothing for a carried handle, since its ticket has the bytes. But a container's nest is still in the store. | The adapter asks whether a node holds anything for the handle. | `test_dask_containers.py` |
-| 1751, slow | 1,000 tasks that each named one fetched grid of 8 KiB took 2.9 ms to send, and a ticket of 100 had 821 KB. | The bytes were written and counted for each handle. So a worker that had only fetched could have to put again. | They go once for each value. Readers already shared them by id, so the format is the same. | `test_put_again.py` |
+| 1750, an early free | A container that had been fetched, submitted to Dask and dropped raised `HandleExpired` in its task. So did one in a dataset or a shuffle. | The adapter held nothing for a carried handle, since its ticket has the bytes. But a container's nest is still in the store. | The adapter asks whether a node holds anything for the handle. | `with_dask/test_side_paths.py` |
+| 1751, slow | 1,000 tasks that each named one fetched grid of 8 KiB took 2.9 ms to send, and a ticket of 100 had 821 KB. | The bytes were written and counted for each handle. So a worker that had only fetched could have to put again. | They go once for each value. Readers already shared them by id, so the format is the same. | `handoffs/test_carried_values.py` |
 | 1752, a hang | Two ranks each called `team.send` with a fetched array of 8 KB, and then `recv`. Neither returned. The guide says that a send does not wait for its receiver. | The ticket had the bytes in it, and was past what Open MPI buffers. | A blocking send, in Python or Fortran, makes a short ticket: it puts carried values again, as every ticket once did. | `test_mpi.py` |
 | 1753, wrong answers | `np.array_equal` said False of a list of handles to arrays of no dimensions, and of two lists of handles to equal numbers. `handle == list(array)` was False for rows or truths. | NumPy hides its own error, or compares the handles. Our `==` did not count NumPy's objects in a list as elements. | Each raises `TypeError`, which says to fetch. | `test_numpy.py` |
 
@@ -23,7 +23,7 @@ To make every addressed ticket short would also mend a program's own `MPI_Send`,
 ## Two waits that no test reached
 
 Since carried handles need no backup, nothing tested the wait of a Dask task whose exception has a handle, or the error that puts off a spill. They are not dead.
-Absent keepers don't reach them, but the death of the Dask worker's own node does: after its restart, the worker takes hold of its results again. `test_dask_restarts.py` has both.
+Absent keepers don't reach them, but the death of the Dask worker's own node does: after its restart, the worker takes hold of its results again. `with_dask/test_attaching.py` has both.
 
 ## What held
 

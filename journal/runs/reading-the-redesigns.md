@@ -14,7 +14,7 @@ The repairs named here are its own, and nobody else has checked them. A verdict 
 | --- | --- | --- |
 | "Repeat the cancelled receives until enough were cancelled" | Its `return` stood above the check for leaks, which never ran. The repetition is right: every round must deliver everything. | The `return` is last. It passes. |
 | "Judge groups whole only once dead members have been expelled" | One dead member put off the verdict on *every* group, so a late repair elsewhere could pass. The oracle bounds that wait only if no other member is lost and one is older. | Only a group with no live keeper has more time, and the wait has its own limit. |
-| The ready line waits for repairs | The nodes of `tests/support/network.py` had no `--print-joined`. So a restart in `test_detours.py` and one in `test_restarting.py` waited for repairs before the test went on. | They have the flag. Both pass. |
+| The ready line waits for repairs | The nodes of `tests/support/network.py` had no `--print-joined`. So a restart in `test_detours.py` and one in `names/test_workers.py` waited for repairs before the test went on. | They have the flag. Both pass. |
 | Bug 1810's test left the simulator | Its seeds, 1076 and 1449, were run nowhere. | They are in `failed_seeds.txt`. Seeds have been reshuffled since, so the new test is the real guard. |
 
 ## As strict, or rightly changed
@@ -26,7 +26,7 @@ The repairs named here are its own, and nobody else has checked them. A verdict 
 | Bug 1810's new test | It was run with `long_stranding` at zero, and fails. In 40 cuts, a host that really was stranded was expelled at the same times with and without the fix: 30.1 to 31.9 s. |
 | "Judge word of damage by when the confirmation was sent" | Wider, and right. A link keeps order, so word of damage can't overtake a `Synced` that is queued. One queued after the finding is not excused, nor is an owner that had heard. |
 | The transport's faults, once for each stripe | The same share of the value, and the same bounds. The withdrawal now waits until every stripe has begun, which is a narrower promise for 4 to 64 MiB. |
-| A `flush` in `test_a_message_that_gets_no_nearer_to_its_room_lets_puts_go_on`; the filling of the doomed backup in `test_slow_hosts.py` | Each makes sure of the set-up. The demands are the same. |
+| A `flush` in `test_a_message_that_gets_no_nearer_to_its_room_lets_puts_go_on`; the filling of the doomed backup in `fetches/test_slow_links.py` | Each makes sure of the set-up. The demands are the same. |
 | The checker's judge | Only stricter: a pause of 30.1 s must expel, and neither a rolling restart nor one rack explains a loss. Its new scenes run only in the audit. |
 | A sent put may end with its worker | Only if its receiver has gone too, so nobody could have the value. |
 | `died_out` and `recoveries`, in place of `cut_short` and `is_last_to_vote` | Stricter, with the same bounds. The new test of recoveries has no bound on `died_out`. |

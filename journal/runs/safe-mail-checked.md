@@ -46,9 +46,9 @@ Dask and Fortran were only read. A Dask worker sends on its event loop and makes
 | The simulator's void handle | Sound: the host must be lost, and the outcome not promised. |
 | The simulator's `Down`, `PeerGone` and `NoBackup` | Wide, since any recent fault excuses them. But they only send a client another way, and the promise after 3 s does not depend on them. |
 | A wrap may wait with one copy, and the model's `PeerGone` | Both follow from the rule. The model has lost its excuse for bodies, so it is stricter. |
-| Tests that moved to `test_deputies.py` and `test_long_messages.py` | The same limits and demands, or stricter. |
+| Tests that moved to `messages/test_delivery_under_faults.py` and `messages/test_delivery_under_faults.py` | The same limits and demands, or stricter. |
 | Sends in threads, and stuck mail for a paused host in place of a full one | The old scenes can't be set up any more. The demands are unchanged. |
-| `test_draining_held_up_mail.py` | Weaker in effect: no mail is held up in it any more. `test_carried.py` still has a drain that waits. |
+| `leaving/test_drains.py` | Weaker in effect: no mail is held up in it any more. `handoffs/test_carried_values.py` still has a drain that waits. |
 | 3895's expected failure, the three flushes before `dumps`, and the protocol's tests of links and traps | As strict, for what the rule now promises. |
 | The message that a socket has taken whole, in `test_detours.py` | The same message and limit, on the same connection. It was not tried against its old bug. |
 

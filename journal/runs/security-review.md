@@ -38,7 +38,7 @@ a job's node also stops after 15 minutes without its launcher; what `dumps` give
 | Secret files | Another user's, also in the default place; a link to an open one; one letter and 15 spaces | All refused |
 | The page | 40 requests on each of loopback and `0.0.0.0`: empty and wrong tokens, foreign and missing `Host`, odd paths | No token, no page off loopback. No foreign `Host` on either |
 | `moorings run` on one machine hides its secret | The command's environment, and its files' modes | Not in the environment, and in a directory of mode 700 |
-| Captures, and flipped, injected, replayed and relayed bytes | `tests/operations/test_wire.py`, and its flips again with values of 70 MB, which travel in stripes | All passed, the large values in 21 exchanges with 18 flips |
+| Captures, and flipped, injected, replayed and relayed bytes | `tests/networks/test_security.py`, and its flips again with values of 70 MB, which travel in stripes | All passed, the large values in 21 exchanges with 18 flips |
 
 ## Read, and not attacked
 

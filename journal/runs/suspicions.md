@@ -31,7 +31,7 @@ It can, and that is no bug. With a send that waited for its receiver to connect,
 Two threads fare the same. A flush that waited for such sends would hang on a name that nobody has, or on a slow receiver, with no host silent. Once the send had returned, a flush covered it, and the message outlived its sender's host.
 [The guide](../../docs/guide/asyncio.md) now says to await the send first.
 
-## Two cases of `tests/faults/test_paused_workers.py` failed under overload
+## Two cases of `tests/handoffs/test_memory_after_faults.py` failed under overload
 
 With four of them and 24 busy loops on one core, one case in eight failed: `test_the_room_of_a_fetch_that_another_thread_has_overtaken_comes_back`. The fault was the test's. It sent to its program by name without waiting for that to connect,
 and `send` rightly raised `PeerGone` when Python took longer to start than a send waits for a name. [It now waits](test-changes.md#a-send-to-a-program-that-had-yet-to-connect).

@@ -42,7 +42,7 @@ No test that was put back or tightened has found a fault in the product. Eight e
 | A host that ends its own membership is judged like one that is marked | As designed, since a cut now does that too. |
 | `keeping.rs`: a keeper that is called dead counts as dead only once struck | Stricter. |
 | A ticket may be kept while its loader's node ends it | By rule 2. No load may now wait for a group that is down, which is stricter. |
-| A crash that the voters can't spare becomes a pause | Those crashes are left to `crates/control/tests/log`, which has no values. Only `tests/faults/test_voters.py` has both. |
+| A crash that the voters can't spare becomes a pause | Those crashes are left to `crates/control/tests/log`, which has no values. Only `tests/membership/test_log.py` has both. |
 | The model of leases let 27 s of silence and 3 s of outage expel | Weaker than the design, and than the old model. **Tightened** to 30 s. |
 | That model begins faults only between ticks | Weaker: the old one paused a host between a request and its answer. `hosts/time.rs` and the simulator do that. |
 | `NoEpoch` moved to another bound; the bounds for carried handles became those for long bodies | As strict. The old bound still runs. |
@@ -67,7 +67,7 @@ No test that was put back or tightened has found a fault in the product. Eight e
 | --- | --- |
 | Bug 6's new test stops the leader after 0.5 to 2 s | It did not reach its case: the command first tries the host for 2 s, so the leader had nothing. **Added** 2.5 and 3 s. |
 | The test of what is left of bug 6 was deleted | Users still meet it. **Ported:** the command must say that its outcome is unknown. |
-| Restores under a publisher, beside waiting calls, with a keeper left out, and keeping a fence | Users meet all four with `recover`, and only idle recoveries were tested. **Ported** to `test_calls_across_recoveries.py`. |
+| Restores under a publisher, beside waiting calls, with a keeper left out, and keeping a fence | Users meet all four with `recover`, and only idle recoveries were tested. **Ported** to `membership/test_recovering_the_log.py`. |
 | The other tests of rollbacks, tampering, etcd, and quorums of hearings | Gone with their design, or already ported. |
 | `PeerGone` is accepted of a send to a name that was taken over | As strict: the send must still fail. Its host now hears the log through a member, so the test before it is the one with a host that has no news. |
 | `test_thread_limit`: a lookup's timeout of 3 s, not 1 | As strict: it lengthens the outage, and the lookup must still fail. |
@@ -79,7 +79,7 @@ No test that was put back or tightened has found a fault in the product. Eight e
 | `test_firewalls`, `test_log_faults`, `test_hosts_behind`, `test_late_commands`, `test_long_expel_after`, `test_run`, `test_wire` | As strict or stricter, with the same times. |
 | A host with no way out may dial the arbiter | Needed, since the old registry was a directory. |
 | A signal while `recv`'s decoding tidies up | Rule 1 still promises it. **Put back** unchanged. |
-| A signal at any instant of an asyncio call | Rule 1 lets it follow the effect, but not double or leak anything. **Ported** to `test_signals_on_a_loop.py`, for `send`, `recv`, `loads` and `connect`. |
+| A signal at any instant of an asyncio call | Rule 1 lets it follow the effect, but not double or leak anything. **Ported** to `processes/test_late_signals.py`, for `send`, `recv`, `loads` and `connect`. |
 | Signals after the last look, at the start of a collective, and a handler's `TypeError` in pickling | Gone by rule 1. The last follows from never asking where an exception came from, and is in the limits. |
 | A plain pickle whose handle was used, or whose loader died or lost its node half way; a body that loads its own ticket | Gone by rule 2. |
 | Inner pickles, editions of classes, setting aside | Gone by rules 3, 4 and 6. |

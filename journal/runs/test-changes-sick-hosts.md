@@ -47,13 +47,13 @@ It gained excuses in its second pass.
 | A plain pickle of several handles may stay to the end if its last load failed | **Looser than the page, and left:** after `Unavailable`, it should go with its loader. |
 | A cancelled load may end a ticket whose value is lost; each handle in a plain pickle has its own 5 s | The first is a stated limit, and the second follows from each being a ticket. But a load that timed out gets the first excuse too. |
 | A suspension, or any frozen host, prolongs a `ttl` | Right for the job, and wide for a host that has no part in the ticket. |
-| The planted leak in `test_recorded_faults.py` is many values, and not one | Easier to catch. One value might be a killed worker's, which is rightly still there. |
+| The planted leak in `judges/test_audit.py` is many values, and not one | Easier to catch. One value might be a killed worker's, which is rightly still there. |
 
 ## As strict, or stricter
 
 | change | verdict |
 | --- | --- |
-| Two tests in `test_overlapping_faults.py` leave no third | The same limits, with more paths cut. |
+| Two tests in `membership/test_lost_hosts.py` leave no third | The same limits, with more paths cut. |
 | The check's clock stands still during `suspend` | So a suspension excuses nothing. With none, the clock is as it was. |
 | `test_a_value_whose_keepers_are_cut_off…` has `expel_after` 60 | With 6, such keepers must now be expelled. A new test has the 6 and demands that, and the same value back. |
 | The simulator's room oracle | Stricter: any refusal in the last minute used to excuse every group, and two waits of 60 s have gone. It does take the bytes from the nodes' own counts. |
@@ -62,7 +62,7 @@ It gained excuses in its second pass.
 | The check's reads with gaps | They replace a third of the reads of rows, draw the same numbers, and are verified word by word. |
 | `slow` and `starve` in the judge | They excuse nothing. |
 | `test_bodies.py` | Such a class must now be sent with its definition, where it was refused. |
-| Two waits in `test_watching.py` | The snapshot now lists workers, so each waits for the part that it meant. The assertions are the same, or more. |
+| Two waits in `watching/test_page_and_metrics.py` | The snapshot now lists workers, so each waits for the part that it meant. The assertions are the same, or more. |
 | The property test of views | One or two changes in a step. For one, the new assertions imply the old. |
 | The model's bounds, its wait for a repair, the judge's wait for a nest, flipped bits, a client of another version | Each is stricter. |
 
@@ -85,7 +85,7 @@ That reader also agreed with [the change to the simulator's oracle](../decisions
 | change | what is wrong | what restores it |
 | --- | --- | --- |
 | The check's runs are picked by their tests' parameters (7ec26ef) | `broadcasts` has a test with none, so it is skipped on every machine, and in CI. It is the only run with `lossy`. | That test takes its run's name as a parameter. |
-| A new test in `test_launcher.py` (64c2883) | It took the `both_registries` mark of the test below it, so a node's restart is not tried with etcd there. | The mark goes back. |
+| A new test in `launching/test_local_clusters.py` (64c2883) | It took the `both_registries` mark of the test below it, so a node's restart is not tried with etcd there. | The mark goes back. |
 | A long cut explains the expulsion of a worker that connects as it heals (1a1eb71) | Right for the node that was expelled. But for 5 s it also excuses a worker of the node that has joined again. | The worker's id must name the old node. |
 | `ValueLost` is not final for a value that was saved again (1b0b306) | An addressed ticket counts as saving it, which the page does not say. Otherwise it is stricter: it binds the whole node, and a handle that has raised it is never excused. | Addressed tickets don't count. |
 | The crowd's messages (450c081) | A gap is excused if its sender may be gone. For the recording clients, the sender's host must have been lost too. | The same demand. |

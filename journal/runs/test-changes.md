@@ -17,7 +17,7 @@ every seed that is said to fail has since been [mended](bugs.md), and is kept in
   names an honest worker's handle in seven kinds of request, and demands expulsion. With the check removed it
   fails, and the other five still pass.
 
-## Dask (`tests/integrations/test_dask.py`)
+## Dask (`tests/with_dask/test_tasks.py`)
 
 - **`allow_other_workers=True`: weaker in two tests of three, now repaired.** Nothing showed any more that the
   result lay on the worker that was killed. Both now assert it. The third already waited to see its task there.
@@ -250,7 +250,7 @@ The walks also choose their steps differently, so each seed is another walk than
 
 ## The check's judge, made stricter by a third auditor
 
-These were written from the promises and the documents alone. No load, timing or seed changed, and each rule has a case in `tests/faults/test_check_judge.py`.
+These were written from the promises and the documents alone. No load, timing or seed changed, and each rule has a case in `tests/judges/test_check_judge.py`.
 
 | before | now |
 | --- | --- |
@@ -390,7 +390,7 @@ Every assertion and limit is as it was. The last test in that file still sends a
 
 Both failed before the test had begun, in repeated runs on a loaded machine. No assertion, limit or seed changed.
 
-- **A free port was taken meanwhile** (`tests/operations/test_bench.py`, one run in five). The test found a port, closed it and passed its number on. `free_port` now keeps it bound, without listening.
+- **A free port was taken meanwhile** (`tests/project/test_bench.py`, one run in five). The test found a port, closed it and passed its number on. `free_port` now keeps it bound, without listening.
   Of 50,000 later requests for any port, 3,506 got one of 300 that had been found in the old way, and none got one of 300 that were held.
 - **The attacks of garbage could begin with a list of two hosts** (2 runs of that suite in 8, on starved cores). The first host had yet to read the view that admitted the third. One attack then had no third host to aim at,
   and another saw the list change and called it an expulsion. They now wait until it has all three.
@@ -538,7 +538,7 @@ These named places in the old handshake, or spoke it. No time limit or seed was 
 | `another_version_gets_only_a_greeting` | Now `another_version_is_told_so_and_gets_nothing`. |
 | `garbage_before_or_after_the_handshake…` | An outsider can no longer make a frame that passes, so it sends what looks like one, and no answer at all may be believed. Frames that pass are sent by the new `senseless_frames_under_a_good_seal…`. |
 | `a_link_is_a_clean_socket…` | Now `a_link_is_encrypted…`. |
-| `listening_beyond_loopback_needs_a_secret` | Removed: the transport always has one. `tests/operations/test_security.py` still checks the refusal on a real node. |
+| `listening_beyond_loopback_needs_a_secret` | Removed: the transport always has one. `tests/networks/test_security.py` still checks the refusal on a real node. |
 
 ## With spilling
 
@@ -938,7 +938,7 @@ They are now given a copy. Nothing else in the test has changed.
 ## A bridge whose address changed
 
 A bridge with no address of its own takes the lowest of its ports', which are random. So adding a host could change it, and cut the earlier hosts from whatever listens on the bridge, such as etcd, until they asked for it again.
-The bridges of `tests/support/network.py` and `tests/faults/test_detours.py` now have fixed addresses, as the audit's has. No limit, timing, load or seed has changed.
+The bridges of `tests/support/network.py` and `tests/networks/test_detours.py` now have fixed addresses, as the audit's has. No limit, timing, load or seed has changed.
 
 ## Keepers that joined together
 

@@ -58,7 +58,7 @@ A salvage on a member, just as another node freezes, may not yet know of that no
 | An upgraded run keeps two saves | Stricter. |
 | A stalled save with no locks | The old scene had no process, so it was the same as a kill. The new one is right, but left the unreachable host untested. That now has an expected failure. |
 | `test_direct.py`, `test_direct_races.py`, the junk datagrams | What was deleted needs a datagram, a door, or a message that passes a paused node. The three tests that were kept assert all that they did but counts of datagrams. The flush test no longer pauses the node, which it can't do without them. |
-| `test_unflushed_messages.py`, `test_check.py`, `vandal.rs`, `wire.rs`, the audit's rule for UDP | Only the datagrams went. As strict. |
+| `messages/test_delivery_under_faults.py`, `test_check.py`, `vandal.rs`, `wire.rs`, the audit's rule for UDP | Only the datagrams went. As strict. |
 | The check's proxies | Cuts, delays, loss and corruption of streams are as they were, and the caller is still known by its address. As strict. |
 | The simulator's test of datagrams, and its two flaws | The flaws were in code that has gone. Its options with no datagrams are run by other tests, but for gathered barriers together with laggards. |
-| `test_directories_of_old_saves.py` | It was deleted by mistake, and is back. |
+| `saves/test_saves.py` | It was deleted by mistake, and is back. |

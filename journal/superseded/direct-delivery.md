@@ -90,7 +90,7 @@ Left to try: opening no door in a cluster of a few hosts until a loop is full, a
 | --- | --- | --- |
 | **Floods got slower.** Python's `relay` fell to 459,000 a second, from 705,000. The first rule sent a worker's messages through the nodes only beyond 50,000 a second, and a worker that sends datagrams never gets there. | Timing it | A second message to one receiver, with no sleep or gap of 1 ms between, counts twelve times. `relay` then made 788,000, which is the same within the noise. |
 | **A flush raised `PeerGone` for a message that had been received.** Its receiver took "stop" and left, and the copy bounced. | Reading, and then a test that failed | What was taken stays noted after its receiver has gone. To know that a copy is still to come, the node notes the copies that come first too. |
-| **A datagram overtook another sender's flushed message,** which was waiting behind a full ring. No promise forbids that, but programs can rely on it. | `test_choosing.py` | No datagram is taken while the mailbox has anything. |
+| **A datagram overtook another sender's flushed message,** which was waiting behind a full ring. No promise forbids that, but programs can rely on it. | `messages/test_messages.py` | No datagram is taken while the mailbox has anything. |
 | **A receiver whose ring was never empty** got every remote message 255 ms late. | A probe with a busy coordinator | It reads its socket each millisecond, and a datagram waits only for what was in the ring by then. 12 ms, as through the nodes. |
 | **A stateful firewall** passed the datagrams of pairs that talk both ways, so every one-way message waited a window. | A probe with such a rule | Datagrams leave from another port, so none looks like an answer. |
 

@@ -1,4 +1,4 @@
-// A worker called "peer" that plays one scene of tests/integrations/test_c.py with the Python worker "a".
+// A worker called "peer" that plays one scene of tests/languages/test_c.py with the Python worker "a".
 
 #include <complex.h>
 #include <math.h>

@@ -1,4 +1,4 @@
-! A worker called "peer" that plays one scene of tests/integrations/test_fortran.py with the Python worker "a".
+! A worker called "peer" that plays one scene of tests/languages/test_fortran.py with the Python worker "a".
 program peer
   use, intrinsic :: iso_c_binding
   use moorings

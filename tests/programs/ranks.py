@@ -1,4 +1,4 @@
-"""The ranks of one scene of tests/integrations/test_mpi.py: ranks.py SCENE NODE..."""
+"""The ranks of one scene of tests/languages/test_mpi.py: ranks.py SCENE NODE..."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-!> A rank of tests/faults/test_teams_under_faults.py, which describes its orders.
+!> A rank of tests/arrays/test_repeated_calls.py, which describes its orders.
 program stepping
   use, intrinsic :: iso_fortran_env, only: output_unit, real64
   use moorings

@@ -1,4 +1,4 @@
-"""A rank of tests/faults/test_teams_under_faults.py, which describes its orders.
+"""A rank of tests/arrays/test_repeated_calls.py, which describes its orders.
 
 It repeats a call as the guide says, and gives no `step=`, so only the team keeps it in step.
 """

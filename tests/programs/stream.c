@@ -1,4 +1,4 @@
-// A rank of tests/faults/test_languages_under_faults.py. It hands values to each other rank in turn, checks those
+// A rank of tests/languages/test_languages_under_faults.py. It hands values to each other rank in turn, checks those
 // that it gets, and prints how every call ended. stream.f90 does the same.
 
 #define _POSIX_C_SOURCE 200809L

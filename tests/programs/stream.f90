@@ -1,4 +1,4 @@
-! A rank of tests/faults/test_languages_under_faults.py, which does what stream.c does.
+! A rank of tests/languages/test_languages_under_faults.py, which does what stream.c does.
 program stream
   use, intrinsic :: iso_c_binding
   use moorings

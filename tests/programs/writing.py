@@ -1,4 +1,4 @@
-"""A rank of tests/faults/test_team_writers_under_faults.py. It writes until its writer ends.
+"""A rank of tests/streams/test_team_writers.py. It writes until its writer ends.
 
 It stops its own calls at random, and gives no `step=`, so only the writer keeps it in step.
 It prints each step that a flush has confirmed, and then its error.

@@ -1,1 +1,0 @@
-"""What programs get from the Python calls."""

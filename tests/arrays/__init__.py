@@ -1,0 +1,1 @@
+"""Global arrays, and the teams of ranks that make and move them."""

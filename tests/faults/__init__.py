@@ -1,1 +1,0 @@
-"""Nodes, workers and links that are killed, paused, cut off and restarted."""

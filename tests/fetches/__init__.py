@@ -1,0 +1,1 @@
+"""How a value, or a part of it, reaches a worker."""

@@ -1,0 +1,1 @@
+"""How a handle passes between workers, and when its value is freed."""

@@ -1,0 +1,1 @@
+"""Where values are kept: backups, repairs, memory and the spill disk."""

@@ -1,0 +1,1 @@
+"""C, Fortran, MPI and other versions of Python."""

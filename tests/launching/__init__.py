@@ -1,0 +1,1 @@
+"""LocalCluster, `moorings up` and `moorings run`."""

@@ -1,0 +1,1 @@
+"""Hosts that are drained or stopped."""

@@ -1,0 +1,1 @@
+"""Who belongs to a cluster: founding it, its log, deaths and recoveries."""

@@ -1,0 +1,1 @@
+"""Published names, and the names of workers."""

@@ -1,0 +1,1 @@
+"""Cut links, firewalls, strangers and the formats on the wire."""

@@ -1,0 +1,1 @@
+"""Jupyter, and programs that are typed in."""

@@ -1,1 +1,0 @@
-"""Installing, starting, running and watching a cluster."""

@@ -1,0 +1,1 @@
+"""Handles in `multiprocessing` and `concurrent.futures`."""

@@ -1,0 +1,1 @@
+"""Forks, threads, signals and asyncio in a worker's process."""

@@ -1,0 +1,1 @@
+"""The documents, the demo, the benchmark and the wheel."""

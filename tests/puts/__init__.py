@@ -1,0 +1,1 @@
+"""How a value gets into the store, and to its backup."""

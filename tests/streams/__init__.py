@@ -1,0 +1,1 @@
+"""Steps that pass from a writer to its readers."""

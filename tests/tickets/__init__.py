@@ -1,0 +1,1 @@
+"""Handles that travel on the user's own channel."""

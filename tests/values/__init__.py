@@ -1,0 +1,1 @@
+"""What comes out is what went in, whatever its type."""

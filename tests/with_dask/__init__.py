@@ -1,0 +1,1 @@
+"""Handles in dask.distributed. A folder called `dask` would hide the library."""

@@ -113,8 +113,8 @@ lint: .venv/requirements-test.txt
 
 # The model checks and the simulator take every core that the builds leave.
 test-model:
-	cargo test --target-dir $(TARGET)/model -p moorings-model --no-run
-	nice cargo test --target-dir $(TARGET)/model -p moorings-model --no-fail-fast
+	cargo test --profile model --target-dir $(TARGET)/model -p moorings-model --no-run
+	nice cargo test --profile model --target-dir $(TARGET)/model -p moorings-model --no-fail-fast
 
 # Cargo runs one file of tests at a time, and only the seeds fill many cores.
 test-seeds: build-sim

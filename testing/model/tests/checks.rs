@@ -15,6 +15,10 @@ use moorings_model::{
 use moorings_protocol::{Flaw, Settings};
 use starts::{AMONG_FOUR, AT_OWNER, AT_THIRD, IN_TICKET, Start};
 
+/// The system's allocator takes a sixth longer over all that is cloned and dropped here.
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The rule that is left out, of the protocol or of the workers.
 #[derive(Clone, Copy, Default)]
 struct Planted(Option<Flaw>, Option<NestFlaw>);

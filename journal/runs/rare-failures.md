@@ -169,6 +169,10 @@ In ten more runs of the same seed, side by side on free cores, no detour took ov
 **`test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores` has little margin, and had as little before.** It allows about 2.5 s of CPU in 6 s. Beside other work, 1e54caf3 took 1.9 and 2.8 s, and this build 1.9, 1.9, 2.6, 2.4 and 2.9.
 Each loop wakes 48 times a second there, at about 165 µs each on this virtual machine, and the nodes are still dialling the memberships that have died. The mend would be for a host to take no turns while it has only such peers to wait for. That is not done.
 
+That guess was wrong. Sixty nodes that had never been restarted took 1.8 s in 6 s, and the restarted ones 1.9 and 1.9 s, with as many wake-ups. So the dead memberships cost nothing.
+The test compared the ordinary cost of rest with a sixth of the cost of starting, 13.2 s here, and each gain in starting had eaten into its margin. It now compares the restarted nodes with the same nodes before the restart, and allows half as much again.
+That is 2.7 s here, against 2.2. Where the bug shows, the nodes take 12 s, and the old limit rose to 8 s with the cost of such a restart. The new one stays where it is.
+
 ## Two races in scenes
 
 Both showed in one more run of the fast tests, after a whole run had passed.

@@ -224,8 +224,6 @@ def test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_b
 @pytest.mark.heavy
 def test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores(start):
     nodes, cores = start(60, memory="16MiB").nodes, os.sched_getaffinity(0)
-    for node in nodes:
-        node.kill()
 
     def restart(node):
         os.sched_setaffinity(0, sorted(cores)[:2])  # Of this thread, and so of the node.
@@ -234,12 +232,19 @@ def test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores
     def processor_seconds():
         return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in nodes)
 
+    def spent_once_settled():
+        time.sleep(4)
+        before = processor_seconds()
+        time.sleep(6)
+        return processor_seconds() - before
+
+    at_rest = spent_once_settled()
+    assert at_rest < 4, "nodes that keep each other busy on two cores take 12"
+    for node in nodes:
+        node.kill()
     with ThreadPoolExecutor(len(nodes)) as pool:
         list(pool.map(restart, nodes))
-    time.sleep(4)
-    to_restart = processor_seconds()
-    time.sleep(6)
-    assert processor_seconds() - to_restart < to_restart / 6
+    assert spent_once_settled() < at_rest * 1.5
 
 
 # A burst costs a node work in proportion to its size, so that it goes on renewing its lease.

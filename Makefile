@@ -177,6 +177,10 @@ test-package:
 	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/adios2" \
 		--override-channels --channel conda-forge 'adios2=*=nompi*' numpy
 
+.tools/adios2-mpi/bin/mpirun:
+	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/adios2-mpi" \
+		--override-channels --channel conda-forge 'adios2=*=mpi_mpich*'
+
 .tools/libraries/requirements.txt: pyproject.toml | $(BIN)/python
 	-scripts/install-libraries
 

@@ -33,6 +33,7 @@ nav:
       - docs/guide/other-arrays.md
       - docs/guide/notebooks.md
       - examples/ensemble/README.md
+      - examples/output/README.md
   - Reference:
       - docs/reference/api.md
       - docs/reference/signatures.md

@@ -90,6 +90,7 @@ module moorings
 
   include "moorings_global_types.inc"
   include "moorings_stream_types.inc"
+  include "moorings_step_types.inc"
 
 contains
 
@@ -410,12 +411,19 @@ contains
     integer, intent(out), optional :: stat
     character(:, c_char), allocatable, target :: prefix_text
     type(c_ptr) :: prefix_start
-    type(c_ptr), pointer :: starts(:)
     type(names_t) :: lent
-    integer :: i
 
     call to_c(prefix, prefix_text, prefix_start)
     call report(c_published(worker, prefix_start, seconds(timeout), lent), stat)
+    call unpack_names(lent, names)
+  end subroutine
+
+  subroutine unpack_names(lent, names)
+    type(names_t), intent(in) :: lent
+    type(moorings_name), allocatable, intent(out) :: names(:)
+    type(c_ptr), pointer :: starts(:)
+    integer :: i
+
     allocate(names(lent%count))
     if (lent%count > 0) call c_f_pointer(lent%names, starts, [lent%count])
     do i = 1, size(names)
@@ -468,6 +476,7 @@ contains
   include "moorings_kinds.inc"
   include "moorings_global.inc"
   include "moorings_streams.inc"
+  include "moorings_steps.inc"
 
   subroutine put(worker, elements, dtype, c_order, site, timeout, stat, to, handle, request)
     type(moorings_worker), intent(in) :: worker

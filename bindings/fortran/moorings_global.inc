@@ -226,15 +226,24 @@
     integer(c_int64_t), allocatable :: from(:), by(:)
     type(layout_t) :: layout
     type(section_t) :: into
-    integer :: rank
 
     status = c_describe_global(body_of(global), layout)
-    if (status /= moorings_ok) return
+    if (status == moorings_ok) status = aim_read(layout, section, lower, step, into, from, by)
+    if (status == moorings_ok) status = c_read(body_of(global), from, by, into, seconds(timeout))
+  end function
+
+  !> The library's arguments for a read. For the whole array, `from` and `by` stay unallocated, and so are absent.
+  integer(c_int) function aim_read(layout, section, lower, step, into, from, by) result(status)
+    type(layout_t), intent(in) :: layout
+    type(section_t), intent(in) :: section
+    integer, intent(in), optional :: lower(:), step(:)
+    type(section_t), intent(out) :: into
+    integer(c_int64_t), allocatable, intent(out) :: from(:), by(:)
+    integer :: rank
+
+    status = moorings_ok
     into = turned(section, layout%order == order_c)
-    if (.not. (present(lower) .or. present(step))) then
-      status = c_read(body_of(global), into=into, timeout=seconds(timeout))
-      return
-    end if
+    if (.not. (present(lower) .or. present(step))) return
     rank = into%layout%rank
     allocate(from(rank), by(rank), source=1_c_int64_t)
     if (present(lower)) from = lower
@@ -242,10 +251,10 @@
     if (any([size(from), size(by)] /= rank) .or. any(by < 1)) then
       status = c_refuse("give lower and step one positive number for each index" // c_null_char)
     else if (layout%order == order_c) then
-      status = c_read(body_of(global), from(rank:1:-1) - 1, (by(rank:1:-1)), into, seconds(timeout))
-    else
-      status = c_read(body_of(global), from - 1, by, into, seconds(timeout))
+      from = from(rank:1:-1)
+      by = by(rank:1:-1)
     end if
+    from = from - 1
   end function
 
   !> Two packed arrays may be the compiler's copies of one, as of `cells%t`. A repeat needs the tile

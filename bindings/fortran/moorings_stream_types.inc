@@ -33,6 +33,13 @@ type, bind(c) :: stream_terms_t
   logical(c_bool) :: stays_open = .false., resume = .false.
 end type
 
+!> The `terms` point into the rest.
+type :: terms_with_texts
+  type(stream_terms_t) :: terms
+  character(:, c_char), allocatable :: cursor_texts
+  type(c_ptr), allocatable :: cursor_starts(:)
+end type
+
 interface
   integer(c_int) function c_open_writer(worker, name, terms, timeout, writer) &
     bind(c, name="moorings_open_writer")

@@ -14,26 +14,29 @@
     character(*), intent(in), optional :: cursors(:)
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
-    character(:, c_char), allocatable, target :: cursor_texts
-    type(c_ptr), allocatable, target :: cursor_starts(:)
-    type(stream_terms_t) :: terms
+    type(terms_with_texts), target :: own
 
-    if (present(keep)) then
-      if (keep < 1) then
-        call report(c_refuse("a stream must keep at least one item" // c_null_char), stat)
-        return
-      end if
-      terms%keep = int(keep, c_int32_t)
-    end if
-    terms%drops = is_set(drops)
-    terms%stays_open = is_set(stays_open)
-    terms%resume = is_set(resume)
+    call make_terms(keep, drops, cursors, stays_open, resume, own)
+    call report(c_open_writer(worker, trim(name) // c_null_char, own%terms, seconds(timeout), &
+      writer), stat)
+  end subroutine
+
+  !> A `keep` below 1 becomes -1, for the library to refuse on every rank.
+  subroutine make_terms(keep, drops, cursors, stays_open, resume, own)
+    integer, intent(in), optional :: keep
+    logical, intent(in), optional :: drops, stays_open, resume
+    character(*), intent(in), optional :: cursors(:)
+    type(terms_with_texts), intent(out), target :: own
+
+    if (present(keep)) own%terms%keep = int(merge(keep, -1, keep > 0), c_int32_t)
+    own%terms%drops = is_set(drops)
+    own%terms%stays_open = is_set(stays_open)
+    own%terms%resume = is_set(resume)
     if (present(cursors)) then
-      call all_to_c(cursors, cursor_texts, cursor_starts)
-      terms%cursor_count = size(cursors)
-      if (size(cursors) > 0) terms%cursors = c_loc(cursor_starts)
+      call all_to_c(cursors, own%cursor_texts, own%cursor_starts)
+      own%terms%cursor_count = size(cursors)
+      if (size(cursors) > 0) own%terms%cursors = c_loc(own%cursor_starts)
     end if
-    call report(c_open_writer(worker, trim(name) // c_null_char, terms, seconds(timeout), writer), stat)
   end subroutine
 
   !> Adds handles, some text, or both, and returns once that is confirmed. `number` is the item's, or

@@ -8,7 +8,7 @@ import sys
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
 from . import _foreign, _native
-from ._core import _elements, _parts, _slabs, _values
+from ._core import _dtype_codes, _elements, _parts, _slabs, _values
 from ._core._fill_values import element as element
 from ._worker import _real
 from .errors import Refused
@@ -32,8 +32,8 @@ class GlobalArray:
 
     __slots__ = ("__weakref__", "_handles", "_step", "_tiling")
 
-    # A field of a team's step has its values and each tile's place there, until it needs handles.
-    _step: tuple[_native.StepValues, list[int]] | None
+    # A field of a team's step is read through that, until it needs handles.
+    _step: _native.StepField | None
 
     def __init__(
         self,
@@ -67,12 +67,10 @@ class GlobalArray:
 
     @property
     def dtype(self) -> Any:
-        import numpy
-
         if not self._tiling.is_packed and self._handles:
             first = self._handles[0]
             return _values.layout(getattr(first, "_meta", None) or _real(first)._meta).dtype
-        return numpy.dtype(self._tiling.dtype)
+        return _dtype_codes.dtype_of(self._tiling.dtype)
 
     @property
     def fill_value(self) -> Any:
@@ -108,7 +106,7 @@ class GlobalArray:
         selection, reading = _slabs.select(index, self.shape), _native.Reading()
         place = _parts.place_for(selection, self.dtype, self._tiling.order, out)
         if step := self._step:
-            reading.add_step(self._tiling, *step, selection.ranges, place)
+            reading.add_step(step, selection.ranges, place)
         else:
             reading.add_global(self._tiling, self._held(), selection.ranges, place)
         return reading, lambda: place[selection.then] if out is None else out
@@ -116,7 +114,7 @@ class GlobalArray:
     def _held(self) -> tuple[Handle, ...]:
         """Each tile's handle."""
         if step := self._step:
-            self._handles, self._step = tuple(step[0].hold(step[1])), None
+            self._handles, self._step = tuple(step.hold()), None
         if len(self._handles) != len(self._tiling):
             raise Refused("this global array has been dropped")
         return self._handles
@@ -220,9 +218,9 @@ def assemble(tiling: _native.Tiling, handles: Sequence[Handle]) -> GlobalArray:
     return array
 
 
-def of_step(tiling: _native.Tiling, values: _native.StepValues, places: list[int]) -> GlobalArray:
+def of_step(tiling: _native.Tiling, field: _native.StepField) -> GlobalArray:
     array = GlobalArray.__new__(GlobalArray)
-    array._tiling, array._handles, array._step = tiling, (), (values, places)
+    array._tiling, array._handles, array._step = tiling, (), field
     return array
 
 

@@ -297,8 +297,9 @@ def test_one_ranks_failure_is_the_writers_death(teams, a, victim, fault):
         ({"sst": Tile(np.ones((1, 3000), "f4"), (3, 0), (4, 3000))}, 1, "the dtypes"),
         ({"sst": np.ones((1, 3000))}, 1, "rank 3 something else"),
         ({"sst": [*row(3, 1).values(), 1]}, 1, "tiles and other things"),
-        ({"x": Tile(np.ones(1, "f4, i4"), 0, 1)}, 1, "can't describe"),
+        ({"x": Tile(np.ones(1, np.dtype("f4", metadata={1: 2})), 0, 1)}, 1, "can't describe"),
         ({"x": Tile(np.ma.ones(1), 0, 1)}, 1, "not a plain array"),
+        ({"x": Tile(np.ones(1, "f4, O"), 0, 1)}, 1, "can't describe"),
         ({1: 2}, 1, "name is text"),
     ],
 )
@@ -319,6 +320,26 @@ def test_ranks_that_disagree_add_nothing_and_all_hear_why(teams, a, odd, step, c
         assert cause in str(error)
     assert steps_in(a.reader("ocean", cursor="out")) == [0, None]
     close(open_writers(teams))  # The team itself goes on.
+
+
+def test_a_field_of_records_keeps_its_dtype_wherever_it_goes(teams, a, b):
+    place = np.dtype([("é", ">f4", (2,)), (("a title", "when"), "M8[s]")], align=True)
+    floats = np.dtype([("id", "u1"), ("at", place), ("name", "U3")], align=True)
+    whole = np.zeros(5, floats)
+    whole["id"], whole["at"]["é"], whole["name"] = [0, 1, 2, 3, 0], 1.5, "argo"
+    whole[4] = np.zeros((), floats)
+    fields = {"floats": whole, "some": whole[["name", "id"]]}
+    writers = open_writers(teams)
+    for rank, writer in enumerate(writers):
+        tiles = {k: Tile(v[rank : rank + 1], rank, 5, fill_value=v[4]) for k, v in fields.items()}
+        writer.write(tiles)
+    close(writers)
+    with a.reader("ocean", cursor="out").read(timeout=SECONDS) as item:
+        a.send(b.id, item.body)
+        for body in item.body, b.recv(timeout=SECONDS).body:
+            for name, expected in fields.items():
+                assert body[name].dtype == expected.dtype
+                assert (body[name][...] == expected).all()
 
 
 def test_an_opening_that_is_refused_is_refused_on_every_rank(teams):

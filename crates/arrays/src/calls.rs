@@ -43,7 +43,7 @@ struct Call {
     arguments: Result<Vec<u8>>,
     /// Of the tile, once the call has been left unfinished.
     digest: Option<u32>,
-    significant: Vec<u8>,
+    significant: Vec<Vec<u8>>,
     round: Round,
     /// Whatever else this kind of call keeps between tries.
     progress: Box<dyn Any + Send>,
@@ -62,7 +62,8 @@ pub(super) struct Given<'a> {
     pub arguments: Vec<u8>,
     pub step: Option<i64>,
     pub tiles: Vec<Source<'a>>,
-    pub significant: Vec<u8>,
+    /// For each tile, the bits of an element that are not padding. None, or an empty one, means all.
+    pub significant: Vec<Vec<u8>>,
 }
 
 /// A call's result. Unless its turn is closed, the call is not over, and a repeat gives the result again.
@@ -286,9 +287,10 @@ impl Drop for Turn<'_> {
     }
 }
 
-fn digest_of(tiles: &[Source], significant: &[u8]) -> u32 {
+fn digest_of(tiles: &[Source], significant: &[Vec<u8>]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
-    for tile in tiles {
+    for (index, tile) in tiles.iter().enumerate() {
+        let significant = significant.get(index).map_or(&[][..], Vec::as_slice);
         Source::joined(std::slice::from_ref(tile), tile.order(), |parts| {
             if significant.is_empty() {
                 return parts.iter().for_each(|it| hasher.update(it));

@@ -99,7 +99,7 @@ impl<const W: bool> Elements<'_, W> {
     }
 
     /// The order in which it is quickest to read.
-    pub(super) fn order(&self) -> Order {
+    pub fn order(&self) -> Order {
         let long = self.shape.iter().zip(&self.strides).filter(|(count, _)| **count > 1);
         let mut strides = long.map(|(_, stride)| stride.unsigned_abs());
         let ends = strides.next().zip(strides.next_back());
@@ -159,7 +159,7 @@ impl<'a> Source<'a> {
         self.pack_into(&mut bytes[start..], order);
     }
 
-    fn pack_into(&self, bytes: &mut [u8], order: Order) {
+    pub(super) fn pack_into(&self, bytes: &mut [u8], order: Order) {
         assert_eq!(bytes.len(), self.nbytes());
         // SAFETY: the slice has room for exactly these elements.
         unsafe { Target::contiguous(bytes.as_mut_ptr(), self.item_bytes, &self.shape, order) }

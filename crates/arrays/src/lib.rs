@@ -36,4 +36,7 @@ pub use routes::Wish;
 pub use team::{Contribution, Gathered, Team, Tile};
 pub use tiling::Tiling;
 pub use wanted::Cut;
-pub use writer::{Step, StepBody, StepTile, TeamWriter, Whole, fields_of};
+pub use writer::{
+    FieldWriter, KnownLayouts, ReceivedStep, Step, StepField, StepParts, StepTile, TeamWriter,
+    Whole,
+};

@@ -172,7 +172,7 @@ impl Plan {
             arguments: dtype.clone().into(),
             step: *step,
             tiles: tiles.clone(),
-            significant: significant.clone(),
+            significant: vec![significant.clone(); tiles.len()],
         });
         self.calls.attempt("run", Some(self), given, wait, |line, run: &mut Run| {
             let field = field.as_ref().map_err(Error::clone)?;

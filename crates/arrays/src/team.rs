@@ -177,7 +177,8 @@ impl Team {
         own: Result<(String, Terms)>,
         wait: Wait,
     ) -> Result<Ready<'static, (Arc<TeamWriter>, Option<i64>)>> {
-        let question = own.map(|(name, terms)| Question::Writer(name, terms));
+        let question =
+            own.map(|(name, terms)| Question::Writer(name, Terms { is_team: true, ..terms }));
         let given = question.as_ref().map(|it| it.given_with(None));
         self.0.attempt("writer", None, given, wait, |line, progress: &mut Progress| {
             if progress.writer.is_none() {
@@ -206,7 +207,7 @@ impl Question {
             arguments: arguments.expect("it is plain data"),
             step: if let Self::Tile(own) = self { own.step } else { None },
             tiles: Vec::from_iter(tile.map(|it| it.elements.clone())),
-            significant: tile.map_or(Vec::new(), |it| it.significant.clone()),
+            significant: Vec::from_iter(tile.map(|it| it.significant.clone())),
         }
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: the tiles are within the shape, and no two share an element. Reading the stored form checks this.
 
+use std::sync::{Arc, OnceLock};
+
 use moorings_client::{Description, Handle, Order, Result, layers::refused};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +19,7 @@ const VERSION_WITH_PACKED: u32 = 2;
 const START_OF_TEXT: &[u8] = br#"{"moorings.GlobalArray":"#;
 
 /// The stored form, as JSON. Saves have it, so every later release must read it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Form<Tiles> {
     #[serde(rename = "moorings.GlobalArray")]
     version: u32,
@@ -43,8 +45,9 @@ pub(super) struct Packed {
 
 pub struct Tiling {
     form: Form<()>,
-    regions: Regions,
-    text: Vec<u8>,
+    /// The fields of a step share these.
+    regions: Arc<Regions>,
+    text: OnceLock<Vec<u8>>,
 }
 
 impl Tiling {
@@ -75,26 +78,19 @@ impl Tiling {
         })
     }
 
+    /// `like` is any tiling that may have the same shape and tiles, which then need no second check.
     pub(super) fn of_packed(
-        shape: &[u64],
+        (shape, order): (&[u64], Order),
         (dtype, itemsize): (&str, usize),
-        tiles: Vec<(Region, Packed)>,
+        (tiles, packed): (Vec<Region>, Vec<Packed>),
         fill: Option<Vec<u8>>,
+        like: &[Arc<Self>],
     ) -> Result<Self> {
-        let is_fortran = tiles.iter().any(|(_, it)| it.order == Order::Fortran);
-        let order = if is_fortran { Order::Fortran } else { Order::C };
-        let ((tiles, packed), dtype, shape) =
-            (tiles.into_iter().unzip(), dtype.into(), shape.into());
-        Self::checked(Form {
-            version: VERSION_WITH_PACKED,
-            dtype,
-            itemsize,
-            order,
-            shape,
-            fill,
-            tiles,
-            packed: Some(packed),
-        })
+        let like = like.iter().find(|it| it.shape() == shape && it.tiles() == tiles);
+        let (version, dtype, shape) = (VERSION_WITH_PACKED, dtype.into(), shape.into());
+        let form =
+            Form { version, dtype, itemsize, order, shape, fill, tiles, packed: Some(packed) };
+        Self::checked_but_for(form, like.map(|it| it.regions.clone()))
     }
 
     /// The same array with only these tiles. `None` if it has no such tile.
@@ -136,8 +132,12 @@ impl Tiling {
     }
 
     fn checked(form: Form<Vec<Region>>) -> Result<Self> {
-        let text = serde_json::to_vec(&form).expect("the form is plain data");
-        let Form { version, dtype, itemsize, order, shape, fill, tiles, packed } = form;
+        Self::checked_but_for(form, None)
+    }
+
+    fn checked_but_for(form: Form<Vec<Region>>, regions: Option<Arc<Regions>>) -> Result<Self> {
+        let (form, tiles) = form.with_tiles(());
+        let Form { version, ref dtype, itemsize, ref shape, ref fill, ref packed, .. } = form;
         if packed.as_ref().map(Vec::len) != (version == VERSION_WITH_PACKED).then_some(tiles.len())
         {
             return Err(refused("that is not a global array, since its tiles' places are wrong"));
@@ -145,22 +145,15 @@ impl Tiling {
         if fill.as_ref().is_some_and(|fill| fill.len() != itemsize) {
             return Err(refused(format!("the fill value is not one element of dtype {dtype}")));
         }
-        for (index, tile) in tiles.iter().enumerate() {
-            tile.check_within(&shape).map_err(|why| refused(format!("tile {index} {why}")))?;
-        }
-        let regions = Regions::new(tiles);
-        if let Some([one, other]) = regions.clash() {
-            let [here, there] = [one, other].map(|index| &regions.all()[index]);
-            return Err(refused(format!(
-                "tiles {one} and {other} overlap, at {here} and {there}; leave out their halos"
-            )));
-        }
-        let form = Form { version, dtype, itemsize, order, shape, fill, tiles: (), packed };
-        Ok(Self { form, regions, text })
+        let regions = regions.map_or_else(|| apart(tiles, shape).map(Arc::new), Ok)?;
+        Ok(Self { form, regions, text: OnceLock::new() })
     }
 
     pub fn text(&self) -> &[u8] {
-        &self.text
+        self.text.get_or_init(|| {
+            let (form, ()) = self.form.clone().with_tiles(self.tiles());
+            serde_json::to_vec(&form).expect("the form is plain data")
+        })
     }
 
     pub fn shape(&self) -> &[u64] {
@@ -238,6 +231,27 @@ impl Tiling {
     }
 }
 
+impl<Tiles> Form<Tiles> {
+    /// It also gives those that it had.
+    fn with_tiles<New>(self, new: New) -> (Form<New>, Tiles) {
+        let Self { version, dtype, itemsize, order, shape, fill, tiles, packed } = self;
+        (Form { version, dtype, itemsize, order, shape, fill, tiles: new, packed }, tiles)
+    }
+}
+
+/// Checks that the tiles are within the shape, and that no two overlap.
+fn apart(tiles: Vec<Region>, shape: &[u64]) -> Result<Regions> {
+    for (index, tile) in tiles.iter().enumerate() {
+        tile.check_within(shape).map_err(|why| refused(format!("tile {index} {why}")))?;
+    }
+    let regions = Regions::new(tiles);
+    let Some([one, other]) = regions.clash() else { return Ok(regions) };
+    let [here, there] = [one, other].map(|index| &regions.all()[index]);
+    Err(refused(format!(
+        "tiles {one} and {other} overlap, at {here} and {there}; leave out their halos"
+    )))
+}
+
 fn layout_of(tile: usize, meta: &[u8], expected: &str) -> Result<(Vec<u64>, Order)> {
     match Description::from_meta(meta)? {
         Description::Array { dtype, shape, order } if dtype == expected => Ok((shape, order)),
@@ -274,8 +288,9 @@ mod tests {
     #[test]
     fn so_does_that_of_packed_tiles() {
         let tile = Region { offset: smallvec![2, 0], shape: smallvec![2, 3] };
-        let tiles = vec![(tile, Packed { start: 40, order: Order::Fortran })];
-        let made = Tiling::of_packed(&[4, 6], ("<i2", 2), tiles, Some(vec![255; 2])).unwrap();
+        let tiles = (vec![tile], vec![Packed { start: 40, order: Order::Fortran }]);
+        let (whole, fill) = ((&[4, 6][..], Order::Fortran), Some(vec![255; 2]));
+        let made = Tiling::of_packed(whole, ("<i2", 2), tiles, fill, &[]).unwrap();
         let text = SAMPLE
             .replace(r#"Array":1"#, r#"Array":2"#)
             .replace("]}]}", r#"]}],"packed":[{"start":40,"order":"Fortran"}]}"#);

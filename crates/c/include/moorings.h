@@ -512,6 +512,80 @@ const char *moorings_last_error(void);
 // For layers on top of this one: makes `message` the last error, and returns MOORINGS_REFUSED.
 moorings_status moorings_refuse(const char *message);
 
+// Collective. Opens a stream for the team's steps, which closes any other team's writer of it. Every rank
+// gives the same name and `terms`, which may be null. Flush, close or abort it as any writer.
+moorings_status moorings_open_team_writer(moorings_team team,
+                                          const char *name,
+                                          const moorings_stream_terms *terms,
+                                          double timeout,
+                                          moorings_writer *writer);
+
+// Begins one item of a team's writer. Every rank begins and ends every step, and `step` may be null.
+// It waits while two steps are on their way, and after MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE has done
+// nothing. Any other failure, here or before the step has ended, ends the writer on every rank.
+moorings_status moorings_begin_step(moorings_writer writer,
+                                    const int64_t *step,
+                                    double timeout);
+
+// Copies one tile of a field into the step, so its array is free at once. `place` has the tile's offset,
+// and the shape of the whole field. `fill` is null, or the element that a gap between tiles reads as.
+// A rank may give a field any number of tiles, or none.
+moorings_status moorings_write_field(moorings_writer writer,
+                                     const char *name,
+                                     const moorings_section *tile,
+                                     const moorings_box *place,
+                                     const void *fill);
+
+// Gives the step a value beside its fields. Only rank 0's counts.
+moorings_status moorings_write_integer(moorings_writer writer, const char *name, int64_t value);
+
+// The same for a real number.
+moorings_status moorings_write_real(moorings_writer writer, const char *name, double value);
+
+// The same for a text, in UTF-8.
+moorings_status moorings_write_text(moorings_writer writer, const char *name, const char *value);
+
+// Sends the step on its way, without waiting for the other ranks. `site` is as in a put. After
+// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE, repeat only this call.
+moorings_status moorings_end_step(moorings_writer writer, const char *site, double timeout);
+
+// The names of the fields of an item that is a team's step, in the order in which they were written.
+moorings_status moorings_item_fields(const moorings_item *item,
+                                     double timeout,
+                                     moorings_names *names);
+
+// The type and shape of one field. It gives MOORINGS_NOT_FOUND if the step has none of that name.
+moorings_status moorings_describe_field(const moorings_item *item,
+                                        const char *name,
+                                        double timeout,
+                                        moorings_layout *layout);
+
+// Fills `into` with a part of one field, as moorings_read does. Call it before the item is done.
+moorings_status moorings_read_field(const moorings_item *item,
+                                    const char *name,
+                                    const uint64_t *start,
+                                    const uint64_t *step,
+                                    const moorings_section *into,
+                                    double timeout);
+
+// One of a step's values beside its fields. It gives MOORINGS_NOT_FOUND if there is none of that name.
+moorings_status moorings_read_integer(const moorings_item *item,
+                                      const char *name,
+                                      double timeout,
+                                      int64_t *value);
+
+// The same for a real number, or an integer.
+moorings_status moorings_read_real(const moorings_item *item,
+                                   const char *name,
+                                   double timeout,
+                                   double *value);
+
+// The same for a text, or Python's `bytes`, as the body of a message to unpin. It has no terminating zero.
+moorings_status moorings_read_text(const moorings_item *item,
+                                   const char *name,
+                                   double timeout,
+                                   moorings_message *value);
+
 // Opens a stream for appending, and makes it if need be. `terms` may be null.
 moorings_status moorings_open_writer(moorings_worker worker,
                                      const char *name,
@@ -531,8 +605,9 @@ moorings_status moorings_append(moorings_writer writer,
 // Returns once all that was appended is confirmed.
 moorings_status moorings_flush_writer(moorings_writer writer, double timeout);
 
-// Flushes and closes. After a failure it can be repeated.
-moorings_status moorings_close_writer(moorings_writer writer, double timeout);
+// Flushes and closes. A team's returns once every rank has closed it. After a failure it can be repeated.
+moorings_status moorings_close_writer(moorings_writer writer,
+                                      double timeout);
 
 // Closes it as its worker's death would, without waiting. Doing so again does nothing.
 void moorings_abort_writer(moorings_writer writer);

@@ -199,13 +199,12 @@ pub unsafe extern "C" fn moorings_describe_global(
     layout: *mut moorings_layout,
 ) -> moorings_status {
     // SAFETY: the caller's promise.
-    unsafe {
-        answer(Out::new(layout), || {
-            let tiling = tiling_of(required(global, "global")?)?;
-            moorings_layout::new(tiling.dtype(), tiling.shape(), tiling.order())
-                .map_err(|what| refused(format!("the global array is {what}")))
-        })
-    }
+    unsafe { answer(Out::new(layout), || describe(&*tiling_of(required(global, "global")?)?)) }
+}
+
+pub(crate) fn describe(tiling: &Tiling) -> Result<moorings_layout> {
+    moorings_layout::new(tiling.dtype(), tiling.shape(), tiling.order())
+        .map_err(|what| refused(format!("the global array is {what}")))
 }
 
 /// Fills `into`, which must have its type and rank, with a part of a global array. Only those elements
@@ -222,23 +221,8 @@ pub unsafe extern "C" fn moorings_read(
     // SAFETY: the caller's promise.
     guard(|| unsafe {
         let (global, into) = (required(global, "global")?, required(into, "into")?);
-        let (tiling, counts) = (tiling_of(global)?, into.layout.lengths()?);
-        let (own, given) =
-            ((tiling.dtype(), tiling.shape().len()), (into.layout.element()?.0, counts.len()));
-        if own != given {
-            return Err(refused(format!(
-                "the global array is {} of rank {}, but the array to fill is {} of rank {}",
-                own.0, own.1, given.0, given.1
-            )));
-        }
-        let along = |axis: usize| match start.is_null() {
-            true => Span::run(0, tiling.shape()[axis]),
-            false => {
-                let step = if step.is_null() { 1 } else { *step.add(axis) };
-                Span { start: *start.add(axis), count: counts[axis], step }
-            }
-        };
-        let spans = Dims::from_iter((0..counts.len()).map(along));
+        let tiling = tiling_of(global)?;
+        let spans = spans_to_read(&tiling, start, step, into)?;
         let all = items(global.handles, global.handle_count, "handles")?;
         let held = tiling.tiles_of(&spans)?.into_iter().map(|tile| all[tile].get());
         let held = held.collect::<Result<Vec<_>>>()?;
@@ -247,4 +231,31 @@ pub unsafe extern "C" fn moorings_read(
         let Some(first) = handles.first() else { return Ok(()) };
         Ok(moorings_arrays::fetch_parts(first.worker(), &handles, &parts, wait(timeout))?)
     })
+}
+
+/// The arguments are those of [`moorings_read`].
+pub(crate) unsafe fn spans_to_read(
+    tiling: &Tiling,
+    start: *const u64,
+    step: *const u64,
+    into: &moorings_section,
+) -> Result<Dims<Span>> {
+    let counts = into.layout.lengths()?;
+    let (own, given) =
+        ((tiling.dtype(), tiling.shape().len()), (into.layout.element()?.0, counts.len()));
+    if own != given {
+        return Err(refused(format!(
+            "the global array is {} of rank {}, but the array to fill is {} of rank {}",
+            own.0, own.1, given.0, given.1
+        )));
+    }
+    let along = |axis: usize| match start.is_null() {
+        true => Span::run(0, tiling.shape()[axis]),
+        // SAFETY: the caller's promise.
+        false => unsafe {
+            let step = if step.is_null() { 1 } else { *step.add(axis) };
+            Span { start: *start.add(axis), count: counts[axis], step }
+        },
+    };
+    Ok((0..counts.len()).map(along).collect())
 }

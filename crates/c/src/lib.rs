@@ -15,6 +15,8 @@ mod published;
 mod requests;
 mod saves;
 mod status;
+mod step_values;
+mod steps;
 mod streams;
 mod tables;
 mod values;

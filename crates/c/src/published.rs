@@ -1,9 +1,9 @@
 //! Published names.
 
-use std::ffi::{CString, c_char};
+use std::ffi::c_char;
 
 use crate::{
-    arguments::{required, text, wait},
+    arguments::{lendable, required, text, wait},
     messages::{borrow, moorings_body, moorings_message, pack, unpack},
     status::{Out, answer, guard, moorings_status},
     tables::{moorings_pin, moorings_worker},
@@ -81,12 +81,17 @@ pub unsafe extern "C" fn moorings_published(
     answer(names, || {
         // SAFETY: the caller's promise.
         let prefix = unsafe { text(prefix, "prefix")? }.unwrap_or_default();
-        let found = worker.get()?.published(prefix, wait(timeout))?.into_iter();
-        let texts: Vec<_> =
-            found.map(|name| CString::new(name).expect("no name has a 0")).collect();
+        let found = worker.get()?.published(prefix, wait(timeout))?;
+        Ok(moorings_names::new(found.iter().map(String::as_str)))
+    })
+}
+
+impl moorings_names {
+    pub(crate) fn new<'a>(all: impl Iterator<Item = &'a str>) -> Self {
+        let texts = Vec::from_iter(all.map(lendable));
         // As numbers, since a pin must be free to go to another thread.
         let starts: Vec<usize> = texts.iter().map(|t| t.as_ptr().expose_provenance()).collect();
         let (names, count) = (starts.as_ptr().cast(), starts.len());
-        Ok(moorings_names { names, count, pin: moorings_pin::new((texts, starts)) })
-    })
+        Self { names, count, pin: moorings_pin::new((texts, starts)) }
+    }
 }

@@ -5,8 +5,9 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use moorings_arrays::{FieldWriter, KnownLayouts, ReceivedStep};
 use moorings_client::{Wait, Worker};
-use moorings_streams::{Contents, Item, Reader, STEP_MARK, Terms, WhenFull, Writer};
+use moorings_streams::{Contents, Item, Reader, Terms, WhenFull, Writer};
 
 use crate::{
     arguments::{items, required, text, wait},
@@ -69,11 +70,20 @@ pub struct moorings_item {
 struct Reading {
     reader: Reader,
     is_plot: bool,
-    /// Those that were still on loan at the last read, and what that gave.
-    items: Mutex<Vec<Item>>,
+    /// Those that were still on loan at the last read, and what that gave. A step is opened at its first use.
+    items: Mutex<Vec<Loan>>,
+    layouts: KnownLayouts,
 }
 
-static WRITERS: Table<(Worker, Arc<Writer>)> = Table::new();
+type Loan = (Item, Option<Arc<ReceivedStep>>);
+
+#[derive(Clone)]
+pub(crate) enum AnyWriter {
+    Own(Arc<Writer>),
+    Teams(Arc<FieldWriter>),
+}
+
+static WRITERS: Table<(Worker, AnyWriter)> = Table::new();
 static READERS: Table<(Worker, Arc<Reading>)> = Table::new();
 
 pub(crate) fn remove_all_of(worker: &Worker) {
@@ -86,7 +96,19 @@ fn not_open(_: Error) -> Error {
 }
 
 impl moorings_writer {
-    fn get(self) -> Result<Arc<Writer>> {
+    pub(crate) fn new(worker: Worker, writer: AnyWriter, last_step: Option<i64>) -> Self {
+        let (number, has_last_step) = (WRITERS.insert((worker, writer)), last_step.is_some());
+        Self { number, has_last_step, last_step: last_step.unwrap_or_default() }
+    }
+
+    pub(crate) fn of_team(self) -> Result<Arc<FieldWriter>> {
+        match self.get()? {
+            AnyWriter::Teams(writer) => Ok(writer),
+            AnyWriter::Own(_) => Err(refused("only a team's writer has steps of fields; open one")),
+        }
+    }
+
+    fn get(self) -> Result<AnyWriter> {
         Ok(WRITERS.get(self.number).map_err(not_open)?.1)
     }
 }
@@ -98,18 +120,41 @@ impl moorings_reader {
 }
 
 impl Reading {
-    fn items(&self) -> MutexGuard<'_, Vec<Item>> {
+    fn items(&self) -> MutexGuard<'_, Vec<Loan>> {
         self.items.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl moorings_item {
     fn get(item: Option<&Self>) -> Result<Item> {
+        Self::with_loan(item, |loan| loan.0.clone())
+    }
+
+    pub(crate) fn step(item: Option<&Self>, wait: Wait) -> Result<Arc<ReceivedStep>> {
+        let (lent, opened) = Self::with_loan(item, |loan| loan.clone())?;
+        if let Some(step) = opened {
+            return Ok(step);
+        }
+        let (contents, reading) = (lent.contents(wait)?, required(item, "item")?.reader.get()?);
+        if !ReceivedStep::is_one(&contents) {
+            return Err(refused("this item is not a team's step; use moorings_item_body"));
+        }
+        let step = Arc::new(ReceivedStep::open(&lent, contents, &reading.layouts, wait)?);
+        Self::with_loan(item, |loan| loan.1.replace(step.clone()))?;
+        Ok(step)
+    }
+
+    fn with_loan<T>(item: Option<&Self>, visit: impl FnOnce(&mut Loan) -> T) -> Result<T> {
         let item = item.filter(|it| it.found);
         let item = item.ok_or_else(|| refused("there is no item; look at its `found` first"))?;
-        let is_it = |it: &&Item| (it.number(), it.attempt()) == (item.number, item.attempt);
-        let found = item.reader.get()?.items().iter().find(is_it).cloned();
+        let is_it = |it: &&mut Loan| (it.0.number(), it.0.attempt()) == (item.number, item.attempt);
+        let found = item.reader.get()?.items().iter_mut().find(is_it).map(visit);
         found.ok_or_else(|| refused("this item's loan had ended when its reader last read"))
+    }
+
+    /// A program has no call that frees an item, so its step's values are let go of as its loan ends.
+    fn end(item: Option<&Self>) -> Result<()> {
+        Self::with_loan(item, |loan| loan.1.take()).map(drop)
     }
 }
 
@@ -129,14 +174,16 @@ pub unsafe extern "C" fn moorings_open_writer(
         let (name, terms) = unsafe { (required(text(name, "name")?, "name")?, read_terms(terms)?) };
         let worker = worker.get()?;
         let writer = Writer::open(&worker, name, &terms, wait(timeout))?;
-        let (has_last_step, last_step) = (writer.last_step().is_some(), writer.last_step());
-        let number = WRITERS.insert((worker, Arc::new(writer)));
-        Ok(moorings_writer { number, has_last_step, last_step: last_step.unwrap_or_default() })
+        let last_step = writer.last_step();
+        Ok(moorings_writer::new(worker, AnyWriter::Own(writer.into()), last_step))
     })
 }
 
 pub(crate) unsafe fn read_terms(terms: Option<&moorings_stream_terms>) -> Result<Terms> {
     let Some(terms) = terms else { return Ok(Terms::default()) };
+    if terms.keep.cast_signed() < 0 {
+        return Err(refused("a stream must keep at least one item"));
+    }
     // SAFETY: the caller's promise.
     let cursors = unsafe { items(terms.cursors, terms.cursor_count, "cursors")? }.iter();
     // SAFETY: the same.
@@ -168,7 +215,10 @@ pub unsafe extern "C" fn moorings_append(
     answer(number, || {
         // SAFETY: the caller's promise.
         let (bytes, handles) = unsafe { pack(body)? };
-        let number = writer.get()?.append(&bytes, &borrow(&handles), step, wait(timeout))?;
+        let AnyWriter::Own(writer) = writer.get()? else {
+            return Err(refused("a team's writer takes only steps; use moorings_begin_step"));
+        };
+        let number = writer.append(&bytes, &borrow(&handles), step, wait(timeout))?;
         Ok(number.map_or(-1, u64::cast_signed))
     })
 }
@@ -176,14 +226,20 @@ pub unsafe extern "C" fn moorings_append(
 /// Returns once all that was appended is confirmed.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_flush_writer(writer: moorings_writer, timeout: f64) -> moorings_status {
-    guard(|| Ok(writer.get()?.flush(wait(timeout))?))
+    guard(|| match writer.get()? {
+        AnyWriter::Own(writer) => Ok(writer.flush(wait(timeout))?),
+        AnyWriter::Teams(fields) => Ok(fields.writer().flush(wait(timeout))?),
+    })
 }
 
-/// Flushes and closes. After a failure it can be repeated.
+/// Flushes and closes. A team's returns once every rank has closed it. After a failure it can be repeated.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_close_writer(writer: moorings_writer, timeout: f64) -> moorings_status {
     guard(|| {
-        writer.get()?.close(wait(timeout))?;
+        match writer.get()? {
+            AnyWriter::Own(writer) => writer.close(wait(timeout))?,
+            AnyWriter::Teams(writer) => writer.close(wait(timeout))?,
+        }
         drop(WRITERS.remove(writer.number));
         Ok(())
     })
@@ -192,7 +248,10 @@ pub extern "C" fn moorings_close_writer(writer: moorings_writer, timeout: f64) -
 /// Closes it as its worker's death would, without waiting. Doing so again does nothing.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_abort_writer(writer: moorings_writer) {
-    WRITERS.remove(writer.number).inspect(|(_, writer)| writer.abort());
+    WRITERS.remove(writer.number).inspect(|(_, writer)| match writer {
+        AnyWriter::Own(writer) => writer.abort(),
+        AnyWriter::Teams(fields) => fields.writer().abort(),
+    });
 }
 
 /// Opens a stream for reading, even one that has yet to be made. A cursor's readers share its items, and
@@ -213,7 +272,8 @@ pub unsafe extern "C" fn moorings_open_reader(
         let (name, cursor) = unsafe { (text(name, "name")?, text(cursor, "cursor")?) };
         let worker = worker.get()?;
         let reader = Reader::open(&worker, required(name, "name")?, cursor, hold, wait(timeout))?;
-        let reading = Reading { reader, is_plot: cursor.is_none(), items: Mutex::default() };
+        let (items, layouts) = Default::default();
+        let reading = Reading { reader, is_plot: cursor.is_none(), items, layouts };
         Ok(moorings_reader { number: READERS.insert((worker, Arc::new(reading))) })
     })
 }
@@ -230,9 +290,9 @@ pub unsafe extern "C" fn moorings_next_item(
     let item = unsafe { Out::new(item) };
     answer(item, || {
         let reading = reader.get()?;
-        reading.items().retain(|item| !reading.is_plot && item.is_open());
+        reading.items().retain(|(item, _)| !reading.is_plot && item.is_open());
         let Some(item) = reading.reader.read(wait(timeout))? else { return Ok(Default::default()) };
-        reading.items().push(item.clone());
+        reading.items().push((item.clone(), None));
         Ok(moorings_item {
             reader,
             found: true,
@@ -258,8 +318,8 @@ pub unsafe extern "C" fn moorings_item_body(
 }
 
 fn open(contents: &Contents, wait: Wait) -> Result<moorings_message> {
-    if contents.payload().first() == Some(&STEP_MARK) {
-        let message = "this item is a team's step, whose fields only Python can read".into();
+    if ReceivedStep::is_one(contents) {
+        let message = "this item is a team's step, so read it with moorings_read_field".into();
         return Err(Error { status: moorings_status::MOORINGS_BAD_MESSAGE, message });
     }
     body::decode(contents.payload()).ok_or_else(|| only_for_python("is in the stream"))?;
@@ -278,15 +338,20 @@ pub unsafe extern "C" fn moorings_done(
         // SAFETY: the caller's promise.
         let (bytes, handles) = state.map(|_| unsafe { pack(state) }).transpose()?.unzip();
         let handles = handles.as_deref().map(borrow);
-        Ok(moorings_item::get(item)?
-            .done(bytes.as_deref().zip(handles.as_deref()), wait(timeout))?)
+        moorings_item::get(item)?.done(bytes.as_deref().zip(handles.as_deref()), wait(timeout))?;
+        // Another thread's read may have let go of it already.
+        _ = moorings_item::end(item);
+        Ok(())
     })
 }
 
 /// Lets any reader of its cursor have the item again.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_give_back(item: Option<&moorings_item>) -> moorings_status {
-    guard(|| moorings_item::get(item).map(|item| item.give_back()))
+    guard(|| {
+        let lent = moorings_item::get(item)?;
+        moorings_item::end(item).map(|()| lent.give_back())
+    })
 }
 
 /// What the cursor had when this reader opened, or this has stored since, with new handles. It gives

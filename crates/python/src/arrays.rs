@@ -1,12 +1,12 @@
 //! What `fetch_parts` and `moorings.GlobalArray` are built on.
 
-use std::mem;
+use std::{mem, sync::Arc};
 
-use moorings_arrays::{self as arrays, Dims, Part, Span};
+use moorings_arrays::{self as arrays, Dims, Part, ReceivedStep, Span, StepParts};
 use moorings_client::{self as client, Order, Wait};
 use pyo3::{
     prelude::*,
-    types::{PyList, PyRange, PyRangeMethods, PyTuple},
+    types::{PyRange, PyRangeMethods, PyTuple},
 };
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     hand_over::with_own_in_task,
     handle::Handle,
     hooks::hooks,
-    steps::StepValues,
+    steps::StepField,
     worker::Worker,
 };
 
@@ -33,7 +33,7 @@ pub fn is_global(object: &Bound<PyAny>) -> PyResult<bool> {
 
 /// Where the tiles of a global array lie.
 #[pyclass(frozen, module = "moorings._native")]
-pub struct Tiling(pub arrays::Tiling);
+pub struct Tiling(pub Arc<arrays::Tiling>);
 
 #[pymethods]
 impl Tiling {
@@ -46,12 +46,14 @@ impl Tiling {
         fill: Option<Vec<u8>>,
     ) -> PyResult<Self> {
         let tiles = tiles.iter().map(|(offset, meta)| (Dims::from_slice(offset), &meta[..]));
-        arrays::Tiling::new(&shape, (&dtype.0, dtype.1), tiles, fill).map(Self).map_err(raise)
+        arrays::Tiling::new(&shape, (&dtype.0, dtype.1), tiles, fill)
+            .map(|it| Self(it.into()))
+            .map_err(raise)
     }
 
     #[staticmethod]
     fn from_text(text: &[u8]) -> PyResult<Self> {
-        arrays::Tiling::from_text(text).map(Self).map_err(raise)
+        arrays::Tiling::from_text(text).map(|it| Self(it.into())).map_err(raise)
     }
 
     #[getter]
@@ -92,7 +94,7 @@ impl Tiling {
     }
 
     fn with_only(&self, tiles: Vec<usize>) -> Option<Self> {
-        self.0.with_only(&tiles).map(Self)
+        self.0.with_only(&tiles).map(|it| Self(it.into()))
     }
 
     fn tiles_of(&self, ranges: Ranges) -> PyResult<Vec<usize>> {
@@ -123,8 +125,8 @@ pub struct Reading {
     handles: Vec<Py<Handle>>,
     parts: Vec<Part<'static>>,
     arrays: Vec<Py<PyAny>>,
-    /// In place of `handles`: a step's values, and the place of each part's among them.
-    step: Option<(Py<StepValues>, Vec<usize>)>,
+    /// In place of `handles` and `parts`.
+    step: Option<(Arc<ReceivedStep>, StepParts<'static>)>,
 }
 
 #[pymethods]
@@ -174,21 +176,10 @@ impl Reading {
         Ok(())
     }
 
-    /// The same for a field of a step, as all that is to be read. `places` has one for each tile.
-    fn add_step(
-        &mut self,
-        tiling: &Tiling,
-        values: Py<StepValues>,
-        places: &Bound<PyList>,
-        ranges: Ranges,
-        into: &Bound<PyAny>,
-    ) -> PyResult<()> {
-        let spans = spans(ranges)?;
-        let tiles = tiling.0.tiles_of(&spans).map_err(raise)?;
-        let places = tiles.into_iter().map(|tile| places.get_item(tile)?.extract());
-        self.step = Some((values, places.collect::<PyResult<_>>()?));
-        self.parts =
-            tiling.0.parts(&spans, &[], &elements_of(into, &mut self.arrays)?).map_err(raise)?;
+    /// The same for a field of a step, as all that is to be read.
+    fn add_step(&mut self, field: &StepField, ranges: Ranges, into: &Bound<PyAny>) -> PyResult<()> {
+        let parts = field.field().parts(&spans(ranges)?, &elements_of(into, &mut self.arrays)?);
+        self.step = Some((field.step.clone(), parts.map_err(raise)?));
         Ok(())
     }
 
@@ -196,7 +187,7 @@ impl Reading {
     fn run(&mut self, py: Python, worker: Option<&Worker>, timeout: Option<f64>) -> PyResult<()> {
         let this = mem::take(self);
         let holder = this.handles.first().map(|handle| handle.get().0.worker());
-        let holder = holder.or(this.step.as_ref().map(|(values, _)| values.get().worker()));
+        let holder = holder.or(this.step.as_ref().map(|(step, _)| step.worker()));
         match worker.map(|it| &it.worker).or(holder) {
             Some(worker) => blocking(py, timeout, |wait| this.fetch(worker, wait)),
             None => Ok(()),
@@ -212,14 +203,8 @@ impl Reading {
 
 impl Reading {
     fn fetch(&self, worker: &client::Worker, wait: Wait) -> client::Result<()> {
-        if let Some((values, places)) = &self.step {
-            let (values, held) = (values.get(), values.get().held(places, wait)?);
-            return arrays::fetch_parts(
-                values.worker(),
-                &Vec::from_iter(held.iter().map(|it| &**it)),
-                &self.parts,
-                wait,
-            );
+        if let Some((step, parts)) = &self.step {
+            return step.fetch(parts, wait);
         }
         with_own_in_task(worker, &self.handles, wait, |own| {
             moorings_arrays::fetch_parts(worker, own, &self.parts, wait)

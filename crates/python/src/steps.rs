@@ -1,23 +1,16 @@
 //! A team's writer, and the body of one of its steps, for `moorings/_collectives/_steps.py`.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex},
-};
+use std::sync::Arc;
 
-use moorings_arrays::{self as arrays, Step, StepBody, StepTile, Whole};
+use moorings_arrays::{self as arrays, ReceivedStep, Step, StepTile, Whole};
 use moorings_client::{self as client, Wait};
-use moorings_streams::{Contents, Item};
-use pyo3::{
-    prelude::*,
-    types::{PyBytes, PyDict},
-};
+use pyo3::{prelude::*, types::PyDict};
 
 use crate::{
     arrays::Tiling,
     body,
     buffers::elements_of,
-    errors::{blocking, raise},
+    errors::blocking,
     forks::Found,
     hand_over::with_own_in_task,
     handle::Handle,
@@ -34,9 +27,9 @@ pub struct TeamWriter {
     pub last_step: Option<i64>,
 }
 
-/// Its field's name, its elements, their dtype's code and size, its offset, the field's shape, and the fill value.
+/// Its field's name, its elements, their dtype's code and size and significant bits, its offset, the field's shape, and the fill value.
 type GivenTile<'py> =
-    (String, Bound<'py, PyAny>, (String, usize), Vec<u64>, Vec<u64>, Option<Vec<u8>>);
+    (String, Bound<'py, PyAny>, (String, usize), Vec<u8>, Vec<u64>, Vec<u64>, Option<Vec<u8>>);
 /// The tiles, the other keys, rank 0's values of those, the step, and the caller's line.
 type Fields<'py> =
     (Vec<GivenTile<'py>>, Vec<String>, Option<Bound<'py, PyDict>>, Option<i64>, String);
@@ -45,13 +38,11 @@ type Fields<'py> =
 impl TeamWriter {
     #[pyo3(signature = (*request))]
     fn write<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
-        let tile = |(name, array, dtype, offset, shape, fill): GivenTile| {
+        let tile = |(name, array, dtype, significant, offset, shape, fill): GivenTile| {
             let whole = Whole { name, dtype, shape: shape.into(), fill };
-            Ok(StepTile {
-                whole,
-                offset: offset.into(),
-                elements: elements_of(&array, &mut Vec::new())?,
-            })
+            let elements = elements_of(&array, &mut Vec::new())?;
+            let (offset, order) = (offset.into(), elements.order());
+            Ok(StepTile { whole, offset, elements, significant, order })
         };
         let parse = |given: &Bound<'py, PyAny>| {
             let (tiles, plain_keys, values, step, site): Fields = given.extract()?;
@@ -103,64 +94,35 @@ impl TeamWriter {
     }
 }
 
-/// The ranks' values of one step. Each is held from when it is first read.
+/// One field of a step that has been read.
 #[pyclass(frozen, module = "moorings._native")]
-pub struct StepValues {
-    item: Item,
-    contents: Arc<Contents>,
-    held: Mutex<BTreeMap<usize, Arc<client::Handle>>>,
+pub struct StepField {
+    pub step: Arc<ReceivedStep>,
+    index: usize,
 }
 
-impl StepValues {
-    pub fn worker(&self) -> &client::Worker {
-        self.item.worker()
-    }
-
-    pub fn held(&self, places: &[usize], wait: Wait) -> client::Result<Vec<Arc<client::Handle>>> {
-        // First, since a forked child must take no lock.
-        self.worker().check()?;
-        let held = || self.held.lock().expect("nothing panics under it");
-        let mut lacking =
-            Vec::from_iter(places.iter().copied().filter(|it| !held().contains_key(it)));
-        lacking.sort_unstable();
-        lacking.dedup();
-        if !lacking.is_empty() {
-            let new = self.contents.hold(&lacking, wait)?;
-            held().extend(lacking.into_iter().zip(new.into_iter().map(Arc::new)));
-        }
-        Ok(places.iter().map(|it| held()[it].clone()).collect())
-    }
-
-    fn handles(&self, py: Python, places: &[usize]) -> PyResult<Vec<client::Handle>> {
-        blocking(py, None, |wait| {
-            self.held(places, wait)?.iter().map(|it| it.duplicate()).collect()
-        })
+impl StepField {
+    pub fn field(&self) -> &arrays::StepField {
+        &self.step.fields()[self.index]
     }
 }
 
 #[pymethods]
-impl StepValues {
-    /// A new handle for each place.
-    fn hold(&self, py: Python, places: Vec<usize>) -> PyResult<Vec<Handle>> {
-        Ok(self.handles(py, &places)?.into_iter().map(Handle).collect())
-    }
-
-    /// Each field's name and tiling, and the place of each tile's value.
-    #[staticmethod]
-    fn fields_of(layout: &[u8]) -> PyResult<Vec<(String, Tiling, Vec<usize>)>> {
-        let fields = arrays::fields_of(layout).map_err(raise)?.into_iter();
-        Ok(fields.map(|(name, tiling, places)| (name, Tiling(tiling), places)).collect())
+impl StepField {
+    /// A new handle for each tile.
+    fn hold(&self, py: Python) -> PyResult<Vec<Handle>> {
+        let tiles = blocking(py, None, |wait| self.step.tiles(self.field(), wait))?;
+        Ok(tiles.into_iter().map(Handle).collect())
     }
 }
 
-pub fn step_body(py: Python, item: &Item, contents: Arc<Contents>) -> PyResult<Py<PyAny>> {
+pub fn step_body(py: Python, step: &Arc<ReceivedStep>) -> PyResult<Py<PyAny>> {
     static BODY: Found<PyAny> = Found::new();
-    let values =
-        StepValues { item: item.clone(), contents: contents.clone(), held: Mutex::default() };
-    let StepBody { layout, rank_values, plain } =
-        StepBody::from_bytes(contents.payload()).map_err(raise)?;
-    let mut inner = values.handles(py, &Vec::from_iter(rank_values..contents.handle_count()))?;
+    let (plain, mut inner) = (step.plain(), blocking(py, None, |wait| step.plain_handles(wait))?);
     let plain = (!plain.is_empty()).then(|| body::decode(py, plain, &mut inner)).transpose()?;
-    let given = (PyBytes::new(py, layout), values, plain.map(|it| it.object));
+    let fields = step.fields().iter().enumerate().map(|(index, field)| {
+        (&field.name, Tiling(field.tiling.clone()), StepField { step: step.clone(), index })
+    });
+    let given = (Vec::from_iter(fields), plain.map(|it| it.object));
     Ok(BODY.import(py, &hooks().steps, "body")?.call1(given)?.unbind())
 }

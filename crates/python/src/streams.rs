@@ -7,8 +7,9 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use moorings_arrays::{KnownLayouts, ReceivedStep};
 use moorings_client::{self as client, ErrorKind, Wait};
-use moorings_streams::{self as streams, Contents, STEP_MARK, Terms, WhenFull};
+use moorings_streams::{self as streams, Contents, Terms, WhenFull};
 use pyo3::{IntoPyObjectExt, prelude::*};
 
 use crate::{
@@ -69,7 +70,7 @@ pub fn open_reader(
     let open = move |worker: &_, wait: Wait| {
         streams::Reader::open(worker, &name, cursor.as_deref(), hold, wait)
     };
-    run(py, worker, how, worker.clone(), open, |reader| StreamReader(Arc::new(reader)))
+    run(py, worker, how, worker.clone(), open, |reader| StreamReader(reader.into(), Arc::default()))
 }
 
 #[pyfunction]
@@ -118,7 +119,7 @@ impl StreamWriter {
 }
 
 #[pyclass(frozen, module = "moorings._native")]
-pub struct StreamReader(Arc<streams::Reader>);
+pub struct StreamReader(Arc<streams::Reader>, Arc<KnownLayouts>);
 
 #[pymethods]
 impl StreamReader {
@@ -128,12 +129,13 @@ impl StreamReader {
 
     /// The body is loaded too, as far as that can be done, since a property can't wait.
     fn read(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
-        let read = |reader: &Arc<streams::Reader>, wait: Wait| {
+        let layouts = self.1.clone();
+        let read = move |reader: &Arc<streams::Reader>, wait: Wait| {
             let Some(item) = reader.read(wait)? else { return Ok(None) };
             let unseen = Unseen(item.clone(), AtomicBool::new(true));
-            match load(&item, wait.for_at_least(std::time::Duration::from_secs(1))) {
+            match load(&item, &layouts, wait.for_at_least(std::time::Duration::from_secs(1))) {
                 Err(error) if error.kind == ErrorKind::Interrupted => Err(error),
-                contents => Ok(Some(StreamItem { item, contents, unseen })),
+                contents => Ok(Some(StreamItem { item, contents, layouts, unseen })),
             }
         };
         run(py, self.0.worker(), how, self.0.clone(), read, |read| {
@@ -172,7 +174,8 @@ impl Drop for Unseen {
 #[pyclass(frozen, module = "moorings._native")]
 pub struct StreamItem {
     item: streams::Item,
-    contents: client::Result<Arc<Contents>>,
+    contents: client::Result<Loaded>,
+    layouts: Arc<KnownLayouts>,
     unseen: Unseen,
 }
 
@@ -188,10 +191,15 @@ impl StreamItem {
     fn body(&self, py: Python, is_async: bool) -> PyResult<Py<PyAny>> {
         self.unseen.see();
         let contents = match &self.contents {
-            Err(_) if !is_async => blocking(py, None, |wait| load(&self.item, wait))?,
+            Err(_) if !is_async => {
+                blocking(py, None, |wait| load(&self.item, &self.layouts, wait))?
+            }
             contents => contents.clone().map_err(raise)?,
         };
-        if is_step(&contents) { step_body(py, &self.item, contents) } else { decode(py, &contents) }
+        match contents {
+            Loaded::Object(contents) => decode(py, &contents),
+            Loaded::Step(step) => step_body(py, &step),
+        }
     }
 
     /// `state` is in a tuple, since `None` can be stored too.
@@ -217,14 +225,19 @@ impl StreamItem {
     }
 }
 
-fn is_step(contents: &Contents) -> bool {
-    contents.payload().first() == Some(&STEP_MARK)
+#[derive(Clone)]
+enum Loaded {
+    Object(Arc<Contents>),
+    /// Its tiles are held only when they are read.
+    Step(Arc<ReceivedStep>),
 }
 
-/// A step's tiles are held only when they are read.
-fn load(item: &streams::Item, wait: Wait) -> client::Result<Arc<Contents>> {
+fn load(item: &streams::Item, layouts: &KnownLayouts, wait: Wait) -> client::Result<Loaded> {
     let contents = item.contents(wait)?;
-    Ok(Arc::new(if is_step(&contents) { contents } else { contents.held(wait)? }))
+    Ok(match ReceivedStep::is_one(&contents) {
+        true => Loaded::Step(ReceivedStep::open(item, contents, layouts, wait)?.into()),
+        false => Loaded::Object(contents.held(wait)?.into()),
+    })
 }
 
 /// Its values are held already.

@@ -194,7 +194,9 @@ impl Team {
             Ok((Contribution { root, shape, offset, dtype, fill, step }, tile.transpose()?))
         };
         let convert = |array: Option<arrays::Gathered>| {
-            array.map(|(tiling, all)| (Tiling(tiling), Vec::from_iter(all.into_iter().map(Handle))))
+            array.map(|(tiling, all)| {
+                (Tiling(tiling.into()), Vec::from_iter(all.into_iter().map(Handle)))
+            })
         };
         let team = self.team.clone();
         collective(
@@ -211,7 +213,7 @@ impl Team {
         let parse = |given: &Bound<'py, PyAny>| {
             let (name, (keep, drops, cursors, end, resume)) = given.extract()?;
             let when_full = if drops { WhenFull::Drop } else { WhenFull::Wait };
-            Ok((name, Terms { keep, when_full, cursors, end, resume, is_team: true }))
+            Ok((name, Terms { keep, when_full, cursors, end, resume, ..Terms::default() }))
         };
         let (team, worker) = (self.team.clone(), self.worker.clone());
         let convert = |(writer, last_step)| TeamWriter { worker, writer, last_step };

@@ -331,6 +331,18 @@ impl<'a> Piece<'a> {
         self.with_room(len, write)
     }
 
+    /// The same for these of its bytes alone.
+    ///
+    /// # Panics
+    /// If it does not have them.
+    pub fn fill_part(self, bytes: Range<usize>, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        assert!(bytes.start <= bytes.end && bytes.end <= self.len);
+        // A piece that starts on a page is the quickest to open.
+        let lead = if bytes.is_empty() { 0 } else { bytes.start % page_bytes() };
+        let (offset, len) = (self.offset + (bytes.start - lead) as u64, lead + bytes.len());
+        Piece { offset, len, ..self }.fill(|room| write(&mut room[lead..]))
+    }
+
     /// The room can be written to only during the call. `pwrite` would be as safe, but the kernel
     /// lets only one process at a time use it.
     fn with_room_for(self, parts: &[&[u8]], write: impl FnOnce(&mut [u8])) -> io::Result<()> {

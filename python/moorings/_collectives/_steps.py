@@ -8,11 +8,11 @@ from types import NoneType
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
 from .. import _global_array, _native
-from .._core import _streams
+from .._core import _dtype_codes, _streams
 from .._global_array import lengths
 from .._worker import _site
 from ..errors import Refused
-from ._plans import _or_error
+from ._plans import _or_error, _significant
 
 if TYPE_CHECKING:
     from collections.abc import Awaitable, Callable, Coroutine, Iterable
@@ -170,10 +170,8 @@ def _described(key: str, tile: Tile) -> tuple[Any, ...]:
         array = _global_array.plain(array, f"the tile of {key!r}")
     dtype, offset, shape, fill = array.dtype, tile.offset, tile.shape, tile.fill_value
     if dtype.kind not in "biufcmMSU" or dtype.metadata:
-        raise Refused(
-            f"the tile of {key!r} has dtype {dtype}, which a step can't describe; "
-            "write each of its parts as a field of numbers, times or text"
-        )
+        # Equal dtypes may differ in their metadata, and fields can be renamed in place.
+        return key, array, *_place(key, dtype, offset, shape, fill)
     if (
         type(offset) is type(shape) is tuple
         # Other integers, such as a tensor of one element, may have changed since the last step.
@@ -181,25 +179,29 @@ def _described(key: str, tile: Tile) -> tuple[Any, ...]:
         and isinstance(fill, (NoneType, int, float))
     ):
         # Its text tells -0.0 from 0.0.
-        return key, array, *_known_place(dtype, offset, shape, fill, fill == 0 and str(fill))
-    return key, array, *_place(dtype, offset, shape, fill)
+        return key, array, *_known_place(key, dtype, offset, shape, fill, fill == 0 and str(fill))
+    return key, array, *_place(key, dtype, offset, shape, fill)
 
 
-def _place(dtype: Any, offset: Any, shape: Any, fill_value: Any, *_: object) -> tuple[Any, ...]:
+def _place(
+    key: str, dtype: Any, offset: Any, shape: Any, fill_value: Any, *_: object
+) -> tuple[Any, ...]:
+    if not (code := _dtype_codes.code_of(dtype)):
+        raise Refused(
+            f"the tile of {key!r} has dtype {dtype}, which a step can't describe; "
+            "write numbers, times, text or records of those, with no metadata"
+        )
     place = lengths(offset, "the offset"), lengths(shape, "the shape")
-    return (dtype.str, dtype.itemsize), *place, _global_array.element(fill_value, dtype)
+    fill = _global_array.element(fill_value, dtype)
+    return (code, dtype.itemsize), _significant(dtype), *place, fill
 
 
 # Checking a small tile's place takes as long as copying it, and is the same at every step.
 _known_place = functools.lru_cache(4096, typed=True)(_place)
 
-# A stream's layout seldom changes, and has a tile for every rank and field.
-_fields_of = functools.lru_cache(8)(_native.StepValues.fields_of)
 
-
-def body(layout: bytes, values: _native.StepValues, plain: dict[str, Any] | None) -> dict[str, Any]:
-    fields = {
-        name: _global_array.of_step(tiling, values, places)
-        for name, tiling, places in _fields_of(layout)
-    }
+def body(
+    given: list[tuple[str, _native.Tiling, _native.StepField]], plain: dict[str, Any] | None
+) -> dict[str, Any]:
+    fields = {name: _global_array.of_step(tiling, field) for name, tiling, field in given}
     return fields | {key: value for key, value in (plain or {}).items() if key not in fields}

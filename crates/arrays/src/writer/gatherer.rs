@@ -10,14 +10,14 @@ use std::{
 };
 
 use moorings_client::{
-    Error, ErrorKind, Handle, Message, Result, Select, To, Wait,
+    ErrorKind, Handle, Message, Result, Select, To, Value, Wait,
     layers::{Heading, Ranks, has_gone, nonsense, refused, reported, sleep},
 };
 use moorings_streams::{Terms, Writer};
 
 use super::{
     News, Share,
-    layout::{RankLayout, StepBody, combine},
+    layout::{Digest, RankLayout, StepBody, combine, digest_of},
 };
 use crate::{calls::Series, round::may_pass};
 
@@ -41,7 +41,8 @@ pub(super) struct Gatherer {
 /// What the ranks have last said of their tiles.
 struct Layouts {
     of_ranks: Vec<RankLayout>,
-    combined: Option<Vec<u8>>,
+    /// Every item has this value, until a rank's tiles change.
+    combined: Option<(Digest, Handle)>,
 }
 
 impl Gatherer {
@@ -81,13 +82,21 @@ impl Gatherer {
         loop {
             let heard = (0..ids.len()).map(|rank| self.hear(rank, wait));
             let heard = heard.collect::<Result<Vec<_>>>()?;
-            let Some((step, payload, handles)) = assemble(&heard, &mut layouts)? else {
+            let put = |layout: &[u8]| self.put_layout(layout, wait);
+            let Some((step, payload, handles)) = assemble(&heard, &mut layouts, put)? else {
                 return self.insist(wait, || writer.close(wait));
             };
             self.append(&writer, &payload, &handles, step, wait)?;
             drop(heard);
             self.tell_all(News::Confirmed);
         }
+    }
+
+    fn put_layout(&self, layout: &[u8], wait: Wait) -> Result<Handle> {
+        let (parts, site) = ([layout], &format!("the layout of the stream {}", self.name));
+        self.insist(wait, || {
+            self.calls.ranks.worker.put(Value { site, ..Value::new(&parts) }, wait)
+        })
     }
 
     /// It comes once that rank's value is saved.
@@ -179,7 +188,11 @@ impl Gatherer {
 type Item<'a> = (Option<i64>, Vec<u8>, Vec<&'a Handle>);
 
 /// It is `None` if all the ranks are closing.
-fn assemble<'a>(heard: &'a [Message], layouts: &mut Layouts) -> Result<Option<Item<'a>>> {
+fn assemble<'a>(
+    heard: &'a [Message],
+    layouts: &'a mut Layouts,
+    put: impl FnOnce(&[u8]) -> Result<Handle>,
+) -> Result<Option<Item<'a>>> {
     let garbled = |_| nonsense("another rank's step");
     let shares = heard.iter().map(|it| postcard::from_bytes(&it.body).map_err(garbled));
     let shares = shares.collect::<Result<Vec<Option<Share>>>>()?;
@@ -204,13 +217,15 @@ fn assemble<'a>(heard: &'a [Message], layouts: &mut Layouts) -> Result<Option<It
         }
         handles.extend(message.handles.first().filter(|_| share.has_value));
     }
-    let layout =
-        layouts.combined.take().map_or_else(|| combine(&layouts.of_ranks), Ok::<_, Error>)?;
-    let body = StepBody {
-        layout: layouts.combined.insert(layout),
-        rank_values: handles.len(),
-        plain: own.plain,
+    let (digest, layout) = match &mut layouts.combined {
+        Some(combined) => combined,
+        none => {
+            let layout = combine(&layouts.of_ranks)?;
+            none.insert((digest_of(&layout), put(&layout)?))
+        }
     };
+    let body = StepBody { layout: *digest, rank_values: handles.len(), plain: own.plain };
+    handles.push(layout);
     handles.extend(heard[0].handles.iter().skip(own.has_value.into()));
     Ok(Some((own.step, body.to_bytes(), handles)))
 }

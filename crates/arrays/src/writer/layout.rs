@@ -1,5 +1,10 @@
 //! Where a step's tiles lie in its ranks' values, and the bytes of its item.
+//!
+//! Saves have both, so every later release must read them.
 
+use std::sync::Arc;
+
+use aws_lc_rs::digest::{SHA256, digest};
 use moorings_client::{
     Order, Result,
     layers::{nonsense, refused},
@@ -8,7 +13,14 @@ use moorings_streams::STEP_MARK;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::StepTile;
 use crate::{Dims, Region, Tiling, tiling::Packed};
+
+/// Of an item and its layout. It follows [`STEP_MARK`].
+const VERSION: u8 = 1;
+
+/// A model has only a few grids, so a field is as a rule tiled like one of so many before it.
+const MOST_TILINGS_COMPARED: usize = 16;
 
 /// What the ranks that have tiles of a field must agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,20 +40,54 @@ pub(super) struct RankLayout {
     pub plain_keys: Vec<String>,
 }
 
+impl RankLayout {
+    pub fn add(
+        &mut self,
+        StepTile { whole, offset, elements, order, .. }: &StepTile,
+    ) -> Result<()> {
+        let region = Region { offset: offset.clone(), shape: elements.shape().into() };
+        let refuse = |why: &str| refused(format!("the tile of {:?} {why}", whole.name));
+        region.check_within(&whole.shape).map_err(|why| refuse(&why))?;
+        if elements.item_bytes() != whole.dtype.1 || whole.dtype.1 == 0 {
+            return Err(refuse(&format!("does not have elements of dtype {}", whole.dtype.0)));
+        }
+        self.tiles.push((whole.clone(), region, *order));
+        Ok(())
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("it is plain data")
+    }
+}
+
+/// A step's layout is a list of these.
 #[derive(Serialize, Deserialize)]
 struct FieldLayout {
     whole: Whole,
-    tiles: Vec<(Region, Packed)>,
-    /// For each tile, the place of its value among the item's handles.
+    /// Fortran's, if any tile's is, even an empty one's.
+    order: Order,
+    tiles: (Vec<Region>, Vec<Packed>),
     places: Vec<usize>,
 }
 
-/// What follows [`STEP_MARK`] in an item. Its handles are the ranks' values, and then those of `plain`.
+pub struct StepField {
+    pub name: String,
+    pub tiling: Arc<Tiling>,
+    /// For each tile, the place of its value among the item's handles.
+    pub(super) places: Vec<usize>,
+}
+
+pub(super) type Digest = [u8; 32];
+
+pub(super) fn digest_of(layout: &[u8]) -> Digest {
+    digest(&SHA256, layout).as_ref().try_into().expect("that is its length")
+}
+
+/// What follows [`VERSION`] in an item. Its handles are the ranks' values, the layout, and then those of `plain`.
 #[derive(Serialize, Deserialize)]
-pub struct StepBody<'a> {
-    /// For [`fields_of`]. It is the same for as long as the ranks' tiles are.
-    #[serde(with = "serde_bytes")]
-    pub layout: &'a [u8],
+pub(super) struct StepBody<'a> {
+    /// By this a reader knows a layout that it has met before.
+    pub layout: Digest,
     pub rank_values: usize,
     /// Rank 0's other keys, as a message's body. It is empty if there are none.
     #[serde(with = "serde_bytes")]
@@ -50,29 +96,41 @@ pub struct StepBody<'a> {
 
 impl<'a> StepBody<'a> {
     pub(super) fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![STEP_MARK]).expect("it is plain data")
+        postcard::to_extend(self, vec![STEP_MARK, VERSION]).expect("it is plain data")
     }
 
     pub fn from_bytes(payload: &'a [u8]) -> Result<Self> {
-        let rest = payload.strip_prefix(&[STEP_MARK]);
-        rest.and_then(|it| postcard::from_bytes(it).ok()).ok_or_else(|| nonsense("a team's step"))
+        match payload {
+            [STEP_MARK, VERSION, rest @ ..] => {
+                postcard::from_bytes(rest).map_err(|_| nonsense("a team's step"))
+            }
+            [STEP_MARK, newer, ..] => Err(refused(format!(
+                "this step has format {newer}, and this Moorings reads {VERSION}; upgrade it"
+            ))),
+            _ => Err(nonsense("a team's step")),
+        }
     }
 }
 
-/// Each field's name and tiling, and the place of each tile's value among the item's handles.
-pub fn fields_of(layout: &[u8]) -> Result<Vec<(String, Tiling, Vec<usize>)>> {
-    let fields: Vec<FieldLayout> =
+pub(super) fn fields_of(layout: &[u8]) -> Result<Vec<StepField>> {
+    let stored: Vec<FieldLayout> =
         postcard::from_bytes(layout).map_err(|_| nonsense("a team's step"))?;
-    let open = |FieldLayout { whole: Whole { name, dtype, shape, fill }, tiles, places }| {
-        match Tiling::of_packed(&shape, (&dtype.0, dtype.1), tiles, fill) {
-            Ok(tiling) => Ok((name, tiling, places)),
-            Err(error) => Err(refused(format!("in the field {name:?}, {error}"))),
+    let (mut fields, mut tilings) = (Vec::new(), Vec::new());
+    for FieldLayout { whole: Whole { name, dtype, shape, fill }, order, tiles, places } in stored {
+        if places.len() != tiles.0.len() {
+            return Err(nonsense("a team's step"));
         }
-    };
-    fields.into_iter().map(open).collect()
+        let recent = &tilings[tilings.len().saturating_sub(MOST_TILINGS_COMPARED)..];
+        let tiling = Tiling::of_packed((&shape, order), (&dtype.0, dtype.1), tiles, fill, recent)
+            .map_err(|error| refused(format!("in the field {name:?}, {error}")))?;
+        let tiling = Arc::new(tiling);
+        tilings.push(tiling.clone());
+        fields.push(StepField { name, tiling, places });
+    }
+    Ok(fields)
 }
 
-/// The [`StepBody::layout`] of these ranks, if their tiles fit together.
+/// The layout of these ranks, if their tiles fit together.
 pub(super) fn combine(ranks: &[RankLayout]) -> Result<Vec<u8>> {
     let (mut fields, mut firsts) = (Vec::<FieldLayout>::new(), FxHashMap::default());
     let mut place = 0;
@@ -80,15 +138,20 @@ pub(super) fn combine(ranks: &[RankLayout]) -> Result<Vec<u8>> {
         let mut start = 0;
         for (whole, region, order) in &layout.tiles {
             let &mut (index, first) = firsts.entry(&whole.name).or_insert_with(|| {
-                fields.push(FieldLayout { whole: whole.clone(), tiles: vec![], places: vec![] });
+                let (whole, tiles) = (whole.clone(), Default::default());
+                fields.push(FieldLayout { whole, order: Order::C, tiles, places: vec![] });
                 (fields.len() - 1, rank)
             });
             let field = &mut fields[index];
             field.whole.agree_with(whole).map_err(|why| {
                 refused(format!("ranks {first} and {rank} give the field {:?} {why}", whole.name))
             })?;
+            if *order == Order::Fortran {
+                field.order = *order;
+            }
             if !region.is_empty() {
-                field.tiles.push((region.clone(), Packed { start, order: *order }));
+                field.tiles.0.push(region.clone());
+                field.tiles.1.push(Packed { start, order: *order });
                 field.places.push(place);
                 start += region.shape.iter().product::<u64>() * whole.dtype.1 as u64;
             }

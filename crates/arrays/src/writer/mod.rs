@@ -6,22 +6,26 @@
 //!
 //! Invariant: a `write` has either sent its whole share or nothing, and sends none while two are unconfirmed.
 
+mod by_fields;
 mod gatherer;
 mod layout;
+mod received;
 
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 
-pub use layout::{StepBody, Whole, fields_of};
+pub use by_fields::FieldWriter;
+pub use layout::{StepField, Whole};
 use moorings_client::{
     Description, Error, ErrorKind, Handle, Order, Result, Select, To, Value, Wait,
-    layers::{Ending, Ranks, has_gone, refused},
+    layers::{Ending, Packing, Ranks, has_gone, refused},
 };
 use moorings_streams::Terms;
+pub use received::{KnownLayouts, ReceivedStep, StepParts};
 use serde::{Deserialize, Serialize};
 
 use self::{gatherer::Gatherer, layout::RankLayout};
 use crate::{
-    Dims, Ready, Region, Source,
+    Dims, Ready, Source,
     calls::{Given, Kept, Series},
     round::{Backup, Line, may_pass, open, unless_passing},
 };
@@ -44,6 +48,22 @@ pub struct StepTile<'a> {
     pub whole: Whole,
     pub offset: Dims<u64>,
     pub elements: Source<'a>,
+    /// These are as in a [`Tile`](crate::Tile).
+    pub significant: Vec<u8>,
+    pub order: Order,
+}
+
+/// A step whose tiles have been checked.
+struct Outgoing<'a> {
+    /// A [`RankLayout`].
+    layout: Vec<u8>,
+    /// The value is these, each packed in C order, unless it is in the `room` already.
+    tiles: Vec<Source<'a>>,
+    significant: Vec<Vec<u8>>,
+    room: Option<&'a Packing>,
+    plain: (Vec<u8>, Vec<Handle>),
+    step: Option<i64>,
+    site: String,
 }
 
 /// A rank's word to the gatherer, or else `None` as it closes.
@@ -113,7 +133,7 @@ impl TeamWriter {
         };
         let (calls, shares) = (Series::new(own_team("writes")), Arc::new(own_team("shares")));
         if team.rank == 0 {
-            let (name, terms) = (name.into(), Terms { is_team: true, ..terms.clone() });
+            let (name, terms) = (name.into(), terms.clone());
             Gatherer { calls: calls.clone(), shares: shares.clone(), name, terms }.start()?;
         }
         Ok(Self { calls, shares, resumes: terms.resume, state: Mutex::default() })
@@ -136,24 +156,22 @@ impl TeamWriter {
     /// After a timeout, an interruption or `Unavailable`, the next call must be the same, and carries this one on.
     pub fn write<'a>(&self, own: Result<Step<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
         // A rank that only ran out of time for its arguments has not begun the call.
-        let own = unless_passing(own)?.and_then(|own| Ok((layout_of(&own)?, own)));
-        let given = own.as_ref().map(|(layout, own)| Given {
+        self.write_out(unless_passing(own)?.and_then(Step::checked), wait)
+    }
+
+    fn write_out<'a>(&self, own: Result<Outgoing<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
+        let given = own.as_ref().map(|own| Given {
             // Rank 0 may have no tile, and then only its other values tell one step from the next.
-            arguments: [layout, &crc32fast::hash(&own.plain.0).to_le_bytes()[..]].concat(),
+            arguments: [&own.layout, &crc32fast::hash(&own.plain.0).to_le_bytes()[..]].concat(),
             step: own.step,
-            tiles: own.tiles.iter().map(|it| it.elements.clone()).collect(),
-            significant: Vec::new(),
+            tiles: own.tiles.clone(),
+            significant: own.significant.clone(),
         });
-        let mut state = self.state()?;
-        if state.is_closing && !matches!(state.end, Some(Err(_))) {
-            return Err(refused("this writer has been closed; open another"));
-        }
+        let mut state = self.open_state()?;
         self.calls.attempt("write", None, given, wait, |line, writing: &mut Writing| {
-            let (layout, own) = own.as_ref().map_err(Error::clone)?;
+            let own @ Outgoing { layout, .. } = own.as_ref().map_err(Error::clone)?;
             let must_send = !writing.is_sent && self.is_new(&state, own.step)?;
-            // A step that is skipped must hear of the writer's end too.
-            let may_go_on = |it: &State| !must_send || it.unconfirmed < MOST_STEPS_ON_THEIR_WAY;
-            self.hear(&mut state, may_go_on, line.wait)?;
+            self.await_place(&mut state, must_send, line.wait)?;
             if must_send {
                 self.send(line, writing, own, if *layout == state.layout { &[] } else { layout })?;
                 state.layout.clone_from(layout);
@@ -162,6 +180,18 @@ impl TeamWriter {
             }
             Ok(Ok(()))
         })
+    }
+
+    /// Returns once a write of this step would not wait for an earlier one. Says whether it would be sent.
+    fn await_turn(&self, step: Option<i64>, wait: Wait) -> Result<bool> {
+        let mut state = self.open_state()?;
+        let must_send = self.is_new(&state, step)?;
+        self.await_place(&mut state, must_send, wait).map(|()| must_send)
+    }
+
+    /// A step that is skipped must hear of the writer's end too.
+    fn await_place(&self, state: &mut State, must_send: bool, wait: Wait) -> Result<()> {
+        self.hear(state, |it| !must_send || it.unconfirmed < MOST_STEPS_ON_THEIR_WAY, wait)
     }
 
     /// The stream's own rule, which each rank can apply before it copies anything.
@@ -184,27 +214,21 @@ impl TeamWriter {
         &self,
         line: &mut Line,
         writing: &mut Writing,
-        own: &Step,
+        own: &Outgoing,
         new_layout: &[u8],
     ) -> Result<()> {
-        let nbytes: usize = own.tiles.iter().map(|it| it.elements.nbytes()).sum();
+        let loose_bytes = || own.tiles.iter().map(Source::nbytes).sum();
+        let nbytes = own.room.map_or_else(loose_bytes, Packing::nbytes);
         if nbytes > 0 && writing.pledge.is_none() {
-            let in_c_order =
-                |StepTile { elements, .. }: &StepTile<'_>| elements.order() == Order::C;
-            let tiles = own.tiles.iter().map(|it| match in_c_order(it) {
-                true => it.elements.clone(),
-                false => it.elements.clone().transposed(),
+            let (shape, site) = (vec![nbytes as u64], &own.site);
+            let meta = &Description::Array { dtype: "|u1", shape, order: Order::C }.to_meta();
+            writing.pledge = Some(match own.room {
+                Some(room) => room.start_put(meta, site)?,
+                None => Source::joined(&own.tiles, Order::C, |parts| {
+                    let value = Value { meta, site, ..Value::new(parts) };
+                    line.start_put(value, Backup::AfterTheCopy).map(|(pledge, _)| pledge)
+                })?,
             });
-            let meta =
-                Description::Array { dtype: "|u1", shape: vec![nbytes as u64], order: Order::C }
-                    .to_meta();
-            let (pledge, _) = Source::joined(&Vec::from_iter(tiles), Order::C, |parts| {
-                line.start_put(
-                    Value { meta: &meta, site: &own.site, ..Value::new(parts) },
-                    Backup::AfterTheCopy,
-                )
-            })?;
-            writing.pledge = Some(pledge);
         }
         let (plain, inner): (&[u8], &[Handle]) =
             if self.shares.rank == 0 { (&own.plain.0, &own.plain.1) } else { (&[], &[]) };
@@ -243,15 +267,27 @@ impl TeamWriter {
         match self.state.try_lock() {
             Ok(state) => Ok(state),
             Err(TryLockError::Poisoned(state)) => Ok(state.into_inner()),
-            Err(TryLockError::WouldBlock) => {
-                let error = refused(
-                    "another thread or task is in a call of this writer; make them in turn",
-                );
-                // Another rank may have been quick enough to make both calls.
-                self.calls.ranks.fail(self.calls.ranks.end_for(&error));
-                Err(error)
-            }
+            Err(TryLockError::WouldBlock) => Err(self.fail_as_busy()),
         }
+    }
+
+    fn open_state(&self) -> Result<MutexGuard<'_, State>> {
+        let state = self.state()?;
+        if state.is_closing && !matches!(state.end, Some(Err(_))) {
+            return Err(refused("this writer has been closed; open another"));
+        }
+        Ok(state)
+    }
+
+    /// Another rank may have been quick enough to make both calls.
+    fn fail_as_busy(&self) -> Error {
+        self.fail(refused("another thread or task is in a call of this writer; make them in turn"))
+    }
+
+    /// Ends it on every rank.
+    fn fail(&self, error: Error) -> Error {
+        self.calls.ranks.fail(self.calls.ranks.end_for(&error));
+        error
     }
 
     /// That rank 0 has gone is no error here. Listening to it finds that out.
@@ -333,17 +369,23 @@ impl State {
     }
 }
 
-fn layout_of(own: &Step) -> Result<Vec<u8>> {
-    let place = |StepTile { whole, offset, elements }: &StepTile| {
-        let region = Region { offset: offset.clone(), shape: elements.shape().into() };
-        let refuse = |why: &str| refused(format!("the tile of {:?} {why}", whole.name));
-        region.check_within(&whole.shape).map_err(|why| refuse(&why))?;
-        match elements.item_bytes() == whole.dtype.1 && whole.dtype.1 > 0 {
-            true => Ok((whole.clone(), region, elements.order())),
-            false => Err(refuse(&format!("does not have elements of dtype {}", whole.dtype.0))),
-        }
-    };
-    let tiles = own.tiles.iter().map(place).collect::<Result<_>>()?;
-    let layout = RankLayout { tiles, plain_keys: own.plain_keys.clone() };
-    Ok(postcard::to_stdvec(&layout).expect("it is plain data"))
+impl<'a> Step<'a> {
+    fn checked(self) -> Result<Outgoing<'a>> {
+        let Self { tiles, plain_keys, plain, step, site } = self;
+        let mut layout = RankLayout { tiles: Vec::new(), plain_keys };
+        tiles.iter().try_for_each(|tile| layout.add(tile))?;
+        let in_c_order = |StepTile { elements, significant, order, .. }: StepTile<'a>| {
+            (if order == Order::C { elements } else { elements.transposed() }, significant)
+        };
+        let (tiles, significant) = tiles.into_iter().map(in_c_order).unzip();
+        Ok(Outgoing {
+            layout: layout.to_bytes(),
+            tiles,
+            significant,
+            room: None,
+            plain,
+            step,
+            site,
+        })
+    }
 }

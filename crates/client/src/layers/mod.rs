@@ -4,12 +4,14 @@
 //! | --- | --- | --- |
 //! | `ranks`, `heading` | a team as this worker's inbox knows it, and which call a message is of | `arrays` |
 //! | `pieces` | fetching many slabs at once, each to a place of the caller's | `arrays` |
+//! | `packing` | a put whose bytes the caller writes over many calls | `arrays` |
 //! | `filling` | a put whose bytes the caller writes, while its backup follows | `saves` |
 //! | `stowed`, beside this folder | calls about streams, and the objects in those | `streams` |
 //! | `unheld` | reading a published object with no worker to hold its handles | `saves` |
 
 mod filling;
 mod heading;
+mod packing;
 mod pieces;
 mod ranks;
 pub mod unheld;
@@ -17,6 +19,7 @@ pub mod unheld;
 pub use filling::Filling;
 pub use heading::Heading;
 use moorings_ipc::{Address, Call, Outcome, PublishedCall};
+pub use packing::Packing;
 pub use pieces::{MOST_PIECE_BYTES, Piece};
 pub use ranks::{Ranks, has_gone, out_of_step, reported};
 

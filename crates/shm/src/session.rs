@@ -130,6 +130,13 @@ pub struct Sleeper {
     which: usize,
 }
 
+impl Sleeper {
+    /// As opposed to deliveries.
+    pub fn has_notices(&self) -> bool {
+        self.which == NOTICES
+    }
+}
+
 impl Drop for Sleeper {
     fn drop(&mut self) {
         Signal::notify_all(self.shared.signals_of(self.which));

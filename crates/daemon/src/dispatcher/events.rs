@@ -101,6 +101,9 @@ impl Dispatcher {
                     }
                 }
                 self.steering.on_attempt((worker, call), value, size, followers());
+                for follower in Vec::from_iter(followers()) {
+                    self.hurry_link(follower, size);
+                }
             }
             Event::Pull { value, size, sources, purpose } => {
                 self.vigil.note_transfer(size, self.now);

@@ -14,6 +14,7 @@ mod steps;
 mod stop;
 mod transfers;
 mod upkeep;
+mod urgent;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -238,8 +239,9 @@ impl Dispatcher {
             Share::spend(|| inputs.try_recv().map(|i| self.take_input(i)).is_ok())
                 || !self.hang_ups.is_empty();
         // Whoever waits for what has just come need not wait for the rest of the turn.
-        self.write_to_workers();
+        self.send_urgent();
         self.serve_some_workers();
+        self.send_urgent();
         self.move_bytes(inputs);
         if self.upkeep.is_due(self.now) || !self.questions.is_empty() {
             // Upkeep touches much that is not in the cache, and nobody should wait for that.

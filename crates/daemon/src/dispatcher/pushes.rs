@@ -16,6 +16,9 @@ impl Dispatcher {
     #[inline]
     pub(super) fn push_with_message(&mut self, handles: &[Handle], to: NodeId) {
         for &handle in handles {
+            if self.copies.pushes.is_unsent(handle) {
+                self.hurry_link(to, handle.size);
+            }
             let host = &self.host;
             let lacks =
                 || !host.is_away(to) && host.node().is_some_and(|it| it.may_push(handle, to));
@@ -42,6 +45,11 @@ impl Dispatcher {
     /// If the receiver has yet to ask for these bytes, it now need not.
     pub(super) fn on_pulled(&mut self, value: ValueId, blob: Blob) {
         let was_unasked = self.is_unasked(value);
+        if let Some((Purpose::Backup, size)) = self.copies.admission.wanted(value)
+            && let Some(owner) = self.view.as_ref().and_then(|view| view.owner_of(value))
+        {
+            self.hurry_link(owner, size);
+        }
         self.copies.on_pulled(value, blob, &mut self.host);
         if let Some((worker, handle)) = self.copies.pushes.take_awaited(value)
             && was_unasked

@@ -136,6 +136,12 @@ impl Dispatcher {
     }
 
     pub(super) fn write_to_workers(&mut self) {
+        self.fill_rings();
+        self.workers.waker.wake_all();
+    }
+
+    /// Wakes nobody.
+    pub(super) fn fill_rings(&mut self) {
         while let Some((worker, is_full)) = self.workers.write() {
             self.step(Step::MailboxFull(worker, is_full));
         }

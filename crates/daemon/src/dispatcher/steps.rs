@@ -16,6 +16,7 @@ pub(super) enum Step<'a> {
     Frame(NodeId, Frame),
     EndReading { reading: Reading, outcome: io::Result<()>, is_writable: bool },
     WriteLinks,
+    WriteUrgentLinks,
     TellLog,
     GetReady,
     HandOver,
@@ -76,6 +77,7 @@ impl Dispatcher {
                 self.links.end_reading(reading, outcome, is_writable, host, now);
             }
             Step::WriteLinks => self.links.write(host, now),
+            Step::WriteUrgentLinks => self.links.write_urgent(host, now),
             Step::TellLog => self.tell_log(),
             Step::GetReady => self.get_ready(),
             Step::HandOver => self.hand_over(),

@@ -70,6 +70,7 @@ impl Upkeep {
     fn is_plain(&self, step: &Step) -> bool {
         let is_small = |handle: &Handle| !handle.is_body && handle.size < self.large_size;
         match step {
+            Step::WriteUrgentLinks => true,
             Step::Tick | Step::WriteLinks | Step::EndReading { outcome: Ok(()), .. } => true,
             Step::Frame(_, frame) if frame.view <= self.view => match &frame.message {
                 Some(Message::Parcel(Parcel { handles, content: Content::Body(_), .. })) => {

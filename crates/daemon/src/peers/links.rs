@@ -55,6 +55,8 @@ pub struct Links {
     /// Links with bytes from this turn, and with bytes from earlier turns.
     fresh: Vec<NodeId>,
     backlog: VecDeque<NodeId>,
+    /// Links that a blocked worker is waiting for.
+    urgent: Vec<NodeId>,
     /// Connections that had more to read than a turn has time for, and whether each has closed.
     unread: BTreeMap<u32, bool>,
     next_id: u32,
@@ -120,6 +122,7 @@ impl Links {
             routes: FxHashMap::default(),
             fresh: Vec::new(),
             backlog: VecDeque::new(),
+            urgent: Vec::new(),
             unread: BTreeMap::new(),
             next_id: 0,
             scratch: Vec::new(),
@@ -144,6 +147,7 @@ impl Links {
 
     pub fn forget(&mut self, peer: NodeId) {
         self.routes.remove(&peer);
+        self.urgent.retain(|other| *other != peer);
         self.connections.retain(|_, connection| connection.peer != peer);
     }
 
@@ -259,6 +263,7 @@ impl Links {
     }
 
     pub fn write(&mut self, host: &mut Host, now: Time) {
+        self.write_urgent(host, now);
         self.note_unwritten(host);
         let mut peers = take(&mut self.fresh);
         for peer in peers.drain(WRITES_PER_TURN.min(peers.len())..) {
@@ -271,6 +276,25 @@ impl Links {
         self.fresh = peers;
         // A connection that closed meanwhile has left its link to be written again.
         self.note_unwritten(host);
+    }
+
+    /// Has the link written ahead of the others, unless too many are.
+    pub fn hurry(&mut self, peer: NodeId) {
+        if self.urgent.len() < WRITES_PER_TURN && !self.urgent.contains(&peer) {
+            self.urgent.push(peer);
+        }
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        !self.urgent.is_empty()
+    }
+
+    pub fn write_urgent(&mut self, host: &mut Host, now: Time) {
+        for peer in take(&mut self.urgent) {
+            if !host.unwritten(peer).is_empty() {
+                self.write_to(peer, host, now);
+            }
+        }
     }
 
     fn note_unwritten(&mut self, host: &mut Host) {

@@ -54,6 +54,12 @@ impl Pushes {
         }
     }
 
+    /// Whether it could be pushed, was put here, and has yet to leave in a message.
+    #[inline]
+    pub fn is_unsent(&self, handle: Handle) -> bool {
+        PUSHED_BYTES.contains(&handle.size) && self.unsent.contains_key(&handle.value)
+    }
+
     /// Says whether to push it. `lacks` says whether that host would have to pull it.
     #[inline]
     pub fn note_sent(&mut self, handle: Handle, to: NodeId, lacks: impl FnOnce() -> bool) -> bool {

@@ -366,7 +366,6 @@ impl Workers {
                 return Some((worker, is_full));
             }
         }
-        self.waker.wake_all();
         None
     }
 

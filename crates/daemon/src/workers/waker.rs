@@ -73,6 +73,18 @@ impl Waker {
         self.sleepers.extend(sleeper);
     }
 
+    /// Wakes those whose calls have been answered, if they are few. Those that only have messages wait for
+    /// [`Self::wake_all`], unless they are a whole batch.
+    pub fn wake_urgent(&mut self) {
+        let answered = self.sleepers.iter().filter(|sleeper| sleeper.has_notices()).count();
+        if answered < LEAST_HANDED_OVER && !self.is_loop_behind {
+            self.sleepers.retain(|sleeper| !sleeper.has_notices());
+        }
+        if answered >= LEAST_HANDED_OVER || self.is_loop_behind || self.sleepers.len() >= BATCH {
+            self.wake_all();
+        }
+    }
+
     pub fn wake_all(&mut self) {
         let is_few = self.sleepers.len() < LEAST_HANDED_OVER;
         if !self.is_loop_behind && (is_few || self.takes_time_for_them()) {

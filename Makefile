@@ -8,7 +8,7 @@
 # dist   a manylinux wheel and a source archive, in DIST (default dist)
 # journal  the journal's indexes
 # site   the documents as a site, in build/site; a broken link fails it
-# compare  compare-sizes (beside Ray, MPI, ADIOS2 and a socket), then compare-load (beside Ray and Dask);
+# compare  compare-sizes (beside Ray, MPI, ADIOS2 and a socket), compare-streams (beside ADIOS2), then compare-load (beside Ray and Dask);
 #          COMPARE=--help lists the flags of each
 
 PYTHON ?= python3
@@ -33,7 +33,7 @@ require = $(BIN)/python -c 'import tomllib; \
 	print(*tomllib.load(open("pyproject.toml", "rb"))$(1), sep="\n")' > $@.new && \
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
 
-.PHONY: audit build compare demo test quick lint clean compare-sizes compare-load library header
+.PHONY: audit build compare demo test quick lint clean compare-sizes compare-streams compare-load library header
 .PHONY: install journal deny dist site tools build-tests test-model test-sim test-rust test-package
 .PHONY: build-sim test-seeds test-expected test-slow test-fast test-heavy
 .NOTPARALLEL:
@@ -86,10 +86,13 @@ demo: build
 audit: build .venv/requirements-test.txt
 	PYTHONPATH=tests $(BIN)/python -m audit $(AUDIT)
 
-compare: compare-sizes compare-load
+compare: compare-sizes compare-streams compare-load
 
 compare-sizes: build .tools/peers/requirements.txt .tools/adios2/bin/python
 	.tools/peers/bin/python bench/compare/by_size.py $(COMPARE)
+
+compare-streams: build library .tools/adios2-mpi/bin/mpirun
+	$(BIN)/python bench/compare/streams.py $(COMPARE)
 
 compare-load: build .tools/peers/requirements.txt
 	.tools/peers/bin/python bench/compare/compare.py $(COMPARE)

@@ -97,6 +97,8 @@ def _parser() -> argparse.ArgumentParser:
         type=int,
         help="started by each worker (relay 256, or 2048 if native; handoffs 1)",
     )
+    add("--ranks-in", default="python", metavar="python|asyncio|PROGRAM",
+        help="stream: what writes; bench/compare has programs in C and Fortran")  # fmt: skip
     add("--shared-size", type=_size, default=256 * MB, help="sizes: the value that all fetch")
     add("--rounds", type=int, default=3, help="sizes, scale's all-to-all: repeats")
     add("--row", action="append", choices=list(ROWS), help="scale: only this; may be repeated")

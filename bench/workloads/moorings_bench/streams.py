@@ -1,13 +1,18 @@
 """How long a team's writer blocks a model, and how fast its steps reach the output ranks."""
 
+import asyncio
 import math
+import os
+import subprocess
 from argparse import Namespace
+from collections.abc import Iterator
 from multiprocessing.connection import Connection
 from time import monotonic
 
 import numpy as np
 
 import moorings
+import moorings.aio
 
 from .crew import Crew
 from .payload import MB
@@ -22,90 +27,135 @@ FIELDS, KEEP, WIDTH = (3, 40), 4, 256
 RANKS_FOR_EACH_READER = 4
 
 
-def run(options: Namespace, stage: Stage) -> dict:
-    nodes, ranks = list(stage.local_hosts.values()), options.workers
-    readers = max(ranks // RANKS_FOR_EACH_READER, 1)
-    # So many steps warm up, so many keep to the period, and as many again go flat out.
-    untimed = math.ceil(options.warm_up / options.period)
-    timed = max(round(options.duration / options.period / len(FIELDS)), 2)
-    cursors = [f"output-{n}" for n in range(readers)]
+class Work:
+    """What each rank does. A writer gives the seconds of each timed write and copy."""
 
-    def rows_of(fields: int) -> int:
-        return max(options.size // (4 * WIDTH * fields), 1)
+    def __init__(self, options: Namespace) -> None:
+        self.ranks, self.size, self.period = options.workers, options.size, options.period
+        self.readers = max(self.ranks // RANKS_FOR_EACH_READER, 1)
+        # So many steps warm up, so many keep to the period, and as many again go flat out.
+        self.untimed = math.ceil(options.warm_up / self.period)
+        self.timed = max(round(options.duration / self.period / len(FIELDS)), 2)
+        self.steps = self.untimed + 2 * self.timed + 1
+        self.cursors = [f"output-{n}" for n in range(self.readers)]
 
-    def write(team: moorings.Team, fields: int, origin: float) -> dict:
-        rows = rows_of(fields)
-        waits: dict[str, list] = {"copy": [], "write": []}
+    def rows_of(self, fields: int) -> int:
+        return max(self.size // (4 * WIDTH * fields), 1)
+
+    def model(
+        self, rank: int, fields: int, origin: float, waits: list
+    ) -> Iterator[tuple[dict, int]]:
+        """Gives each step's fields and number, and times what its caller does with them."""
+        rows = self.rows_of(fields)
         arrays = np.zeros((fields, rows + 2, WIDTH + 2), "f4")
         copies = np.ones((KEEP, fields, rows, WIDTH), "f4")
-        place = (team.rank * rows, 0), (ranks * rows, WIDTH)
+        place = (rank * rows, 0), (self.ranks * rows, WIDTH)
 
-        def copy(step: int) -> None:
+        def tiles() -> dict:
+            return {f"f{n}": moorings.Tile(it[1:-1, 1:-1], *place) for n, it in enumerate(arrays)}
+
+        def begin_at(step: int, phase: float) -> float:
+            arrays[...] = step
+            sleep_until(origin + (step + phase) * self.period)
+            return monotonic()
+
+        for step in range(self.untimed + self.timed):
+            began = begin_at(step, 0)
+            yield tiles(), step
+            write_s, began = monotonic() - began, begin_at(step, 0.75)
             for array, into in zip(arrays, copies[step % KEEP], strict=True):
                 into[...] = array[1:-1, 1:-1]
+            waits += [(write_s, monotonic() - began)] if step >= self.untimed else []
+        for step in range(self.untimed + self.timed, self.steps):
+            arrays[:, 1:-1, 1] = step
+            yield tiles(), step
 
-        def write(step: int) -> None:
-            tiles = (moorings.Tile(array[1:-1, 1:-1], *place) for array in arrays)
-            out.write({f"f{n}": it for n, it in enumerate(tiles)}, step=step, timeout=PATIENCE_S)
+    def write(self, address: str, rank: int, fields: int, origin: float) -> list:
+        name, waits = f"{fields} fields", list[tuple[float, float]]()
+        with moorings.connect(address) as worker:
+            team = moorings.Team.join(worker, name, rank, self.ranks)
+            with team.writer(name, keep=KEEP, cursors=self.cursors) as out:
+                for tiles, step in self.model(rank, fields, origin, waits):
+                    out.write(tiles, step=step, timeout=PATIENCE_S)
+        return waits
 
-        with team.writer(f"{fields} fields", keep=KEEP, cursors=cursors) as out:
-            for step in range(untimed + timed):
-                for call, phase in (write, 0), (copy, 0.75):
-                    arrays[...] = step
-                    sleep_until(origin + (step + phase) * options.period)
-                    began = monotonic()
-                    call(step)
-                    waits[call.__name__].append(monotonic() - began)
-            for step in range(untimed + timed, untimed + 2 * timed + 1):
-                arrays[:, 1:-1, 1] = step
-                write(step)
-        return {name: all_waits[untimed:] for name, all_waits in waits.items()}
+    async def write_in_asyncio(self, address: str, rank: int, fields: int, origin: float) -> list:
+        name, waits = f"{fields} fields", list[tuple[float, float]]()
+        async with await moorings.aio.connect(address) as worker:
+            team = await moorings.aio.Team.join(worker, name, rank, self.ranks)
+            async with await team.writer(name, keep=KEEP, cursors=self.cursors) as out:
+                for tiles, step in self.model(rank, fields, origin, waits):
+                    await out.write(tiles, step=step, timeout=PATIENCE_S)
+        return waits
 
-    def read(worker: moorings.Worker, index: int, fields: int) -> list:
+    def words(self, rank: int, fields: int, origin: float) -> list[str]:
+        """The arguments of a writer that is a program."""
+        counts = rank, self.ranks, self.readers, fields, self.rows_of(fields)
+        return [*map(str, (*counts, self.untimed, self.timed, origin, self.period))]
+
+    def write_in(self, language: str, address: str, *turn) -> list:
+        if language == "python":
+            return self.write(address, *turn)
+        if language == "asyncio":
+            return asyncio.run(self.write_in_asyncio(address, *turn))
+        environment = os.environ | {"MOORINGS_NODE": address}
+        printed = subprocess.check_output([language, *self.words(*turn)], env=environment)
+        return [[*map(float, line.split())] for line in printed.splitlines()]
+
+    def read(self, address: str, index: int, fields: int) -> list:
         """The readers' bands make up the whole of every field. It gives when each step was done."""
-        rows, ends = ranks * rows_of(fields), []
-        band = slice(rows * index // readers, rows * (index + 1) // readers)
+        rows, ends = self.ranks * self.rows_of(fields), []
+        band = slice(rows * index // self.readers, rows * (index + 1) // self.readers)
         into = np.ones((band.stop - band.start, WIDTH), "f4")
-        with worker.reader(f"{fields} fields", cursor=cursors[index]) as reader:
+        with (
+            moorings.connect(address) as worker,
+            worker.reader(f"{fields} fields", cursor=self.cursors[index]) as reader,
+        ):
             while item := reader.read(timeout=PATIENCE_S):
                 with item:
                     for array in item.body.values():
-                        if (
-                            array.read(band, out=into, timeout=PATIENCE_S)[:, 0] != item.step
-                        ).any():
+                        array.read(band, out=into, timeout=PATIENCE_S)
+                        if (into[:, 0] != item.step).any():
                             raise Failed(f"step {item.step} has another step's elements")
                 ends.append(monotonic())
-        if len(ends) != untimed + 2 * timed + 1:
+        if len(ends) != self.steps:
             raise Failed(f"a reader got {len(ends)} steps")
-        return ends[-timed - 1 :]
+        return ends[-self.timed - 1 :]
+
+    def figures(self, fields: int, waits: list, ends: list) -> dict:
+        """From what each writer and each reader gave."""
+        (writes, copies), last = np.concatenate(waits).T.tolist(), np.max(ends, axis=0)
+        nbytes = self.ranks * fields * self.rows_of(fields) * WIDTH * 4
+        rate = float(self.timed * nbytes / (last[-1] - last[0]))
+        return {"write_ms": summarise(writes), "copy_ms": summarise(copies), "bytes_per_s": rate}
+
+
+def run(options: Namespace, stage: Stage) -> dict:
+    nodes, work = list(stage.local_hosts.values()), Work(options)
 
     def job(index: int, parent: Connection) -> None:
         """A reader's index is negative."""
-        worker = moorings.connect(nodes[index % len(nodes)].address)
-        team = None if index < 0 else moorings.Team.join(worker, "model", index, ranks)
-        parent.send(None)
+        address = nodes[index % len(nodes)].address
         for fields in FIELDS:
             origin = parent.recv()
-            parent.send(write(team, fields, origin) if team else read(worker, ~index, fields))
+            if index < 0:
+                parent.send(work.read(address, ~index, fields))
+            else:
+                parent.send(work.write_in(options.ranks_in, address, index, fields, origin))
         parent.recv()
 
-    cases = {}
-    with Crew(range(-readers, ranks), job) as crew, moorings.connect(nodes[0].address) as observer:
-        crew.hear()
+    cases, everyone = {}, range(-work.readers, work.ranks)
+    with Crew(everyone, job) as crew, moorings.connect(nodes[0].address) as observer:
         values_before = observer.stats()["values"]
         for fields in FIELDS:
-            say(stage, f"writing {untimed + 2 * timed + 1} steps of {fields} fields")
+            say(stage, f"writing {work.steps} steps of {fields} fields")
             crew.tell(monotonic() + 0.5)
-            records = crew.hear()
+            records = list(crew.hear().values())
             observer.unpublish(f"{fields} fields")
-            ends = np.max([records[~index] for index in range(readers)], axis=0)
-            nbytes = ranks * fields * rows_of(fields) * WIDTH * 4
-            cases[f"{fields} fields"] = {
-                f"{name}_ms": summarise(it for rank in range(ranks) for it in records[rank][name])
-                for name in ("write", "copy")
-            } | {"bytes_per_s": float(timed * nbytes / (ends[-1] - ends[0]))}
+            ends, waits = records[: work.readers], records[work.readers :]
+            cases[f"{fields} fields"] = work.figures(fields, waits, ends)
         gate = await_memory(stage, observer, values_before, monotonic())
-    return {"workers": ranks + readers, "cases": cases, "errors": {}, "gate": gate}
+    return {"workers": len(everyone), "cases": cases, "errors": {}, "gate": gate}
 
 
 def table(result: dict) -> str:

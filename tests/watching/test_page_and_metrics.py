@@ -69,7 +69,7 @@ def test_the_page_shows_values_their_holders_and_tickets(cluster, connect, a, tm
 
     page = browse(cluster.nodes[0].page, tmp_path)
     text = words_of(page)
-    assert re.search(rf"40\.0 MiB .* test_watching\.py:{line} .*{re.escape(MARKUP)}", text)
+    assert re.search(rf"40\.0 MiB .* test_page_and_metrics\.py:{line} .*{re.escape(MARKUP)}", text)
     assert re.search(r"(t[\d.]+) 3\.0 MiB anyone \d+ s moorings cancel \1", text)
     assert all(node.listen in text for node in cluster.nodes)
     assert f"{cluster.nodes[1].listen} 1 {MARKUP} pid {os.getpid()}" in text
@@ -359,7 +359,7 @@ def test_top_follows_the_cluster_in_a_terminal(cluster, connect, a, top):
     top.await_screen("3 hosts, 1 workers, 0 values")
     hostile = connect(cluster.nodes[1], "sly\x1b[2J\x1b]2;taken\x07fox")
     handles, line = [a.put(noise(9 * MB)), hostile.put(noise(MB))], sys._getframe().f_lineno
-    top.await_screen(rf"9\.0 MiB .* test_watching\.py:{line} +a\n.*1\.0 MiB .* sly.*fox")
+    top.await_screen(rf"9\.0 MiB .* test_page_and_metrics\.py:{line} +a\n.*1\.0 MiB .* sly.*fox")
     top.tmux("send-keys", "Down")
     top.await_screen(f"Holders of {handles[1].id.split('-')[1]} ")
     assert "taken" not in top.tmux("display-message", "-p", "#{pane_title}")
@@ -389,7 +389,9 @@ def test_store_full_names_the_largest_holders(start, connect, host):
     with pytest.raises(moorings.StoreFull) as refusal:
         producer.put(noise(30 * MB), timeout=3)
     message, called = str(refusal.value), hoarder.id.split("-")[1] if host else "hoarder"
-    assert re.search(rf"50\.0 MiB\) put at \S*test_watching\.py:{line}, held by {called}", message)
+    assert re.search(
+        rf"50\.0 MiB\) put at \S*test_page_and_metrics\.py:{line}, held by {called}", message
+    )
 
 
 @pytest.mark.parametrize("kind", [{}, {"to": "b"}, {"reusable": True}], ids=str)

@@ -54,3 +54,18 @@ Our own first test with real nodes failed ten times in ten. It killed four of se
 - The view forgets whether a host died or was only expelled. So a record names it as absent, which is the safe guess, and a repair then replaces it.
 - A membership has 32 ids, and the first 129,000 joins get some.
 - No group is repaired without a leader, as before.
+
+## Could four open groups replace it?
+
+The mechanism is named in 51 files, so we asked whether a fourth group from the start would make it needless. Three dead voters can then no longer take all of a host's backups.
+
+We built that, with opening turned off, and ran it in turn with four groups and opening on. Twelve real nodes had their arbiter paused and some hosts killed. Each survivor then put 1 MB, with a timeout of 8 s.
+
+| dead, with no leader | puts that worked with opening | without |
+| --- | --- | --- |
+| 3 at random | 9, 9 and 9 of 9 | 9, 9 and 9 |
+| 6 at random | 6, 6 and 6 of 6 | 5, 6 and 6 |
+| one of two racks | 6, 6 and 6 of 6 | **0, 0 and 0** |
+
+Backups go to another rack, so with two racks all of a host's groups die together, however many it has. One of two racks must also hold most of the voters, so its loss stops the log at the same moment.
+That is a common layout, and the guide says that puts go on without a leader. The promise would narrow, so the mechanism stays. `test_with_no_leader_a_put_goes_round_any_number_of_dead_backups` fails without it too.

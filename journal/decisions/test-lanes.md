@@ -74,3 +74,19 @@ That puts off a stray pass by about a minute. The lanes of the second stage were
 
 The second run, on a quiet machine and from a fresh clone, took 24.3 minutes and the same disk: 7.7 for the first stage, 8.7 for the second and 7.8 for the last. The expected failures had ended after 9 minutes.
 Its one failure was a test that still used an argument's old name. The model checks still end the first stage, and two tests of `moorings check` that run in turn take 200 s of the last.
+
+## The model checks' CPU
+
+Streams and more seeds had brought the whole to 29.8 minutes, of which the first stage took 10.4. That stage fills every core, so only less work shortens it. A third of a random walk was in the system's allocator.
+
+CPU seconds on two shared cores, one run each:
+
+| check | before | mimalloc | and level 3, thin LTO and four units |
+| --- | --- | --- | --- |
+| `everything_at_random` | 54.3 | 50.0 | 40.4 |
+| `streams` | 25.9 | 20.4 | 19.1 |
+| `membership_and_silence` | 52.7 | 42.6 | 48.3 |
+| `links_that_resume` | 7.0 | 5.8 | 4.8 |
+| `six_rules` | 6.1 | 4.5 | 5.1 |
+
+So the allocator saves 15%, and the build 5% more, for two minutes of one core. No bound and no assertion changed.

@@ -114,3 +114,15 @@ pub fn is_retransmitting(stream: &std::net::TcpStream) -> bool {
     let [_state, _congestion, retransmits, unanswered_probes] = info;
     failed != 0 || retransmits > 0 || unanswered_probes > 0
 }
+
+/// How many segments a TCP connection has sent again. `None` if the kernel does not say.
+pub fn segments_resent(socket: impl AsFd) -> Option<u32> {
+    // `tcp_info`, as far as `tcpi_total_retrans`.
+    let mut info = [0_u32; 26];
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    let (descriptor, into) = (socket.as_fd().as_raw_fd(), info.as_mut_ptr().cast());
+    // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes.
+    let failed =
+        unsafe { libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, into, &raw mut len) };
+    (failed == 0 && len as usize == size_of_val(&info)).then_some(info[25])
+}

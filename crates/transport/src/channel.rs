@@ -19,7 +19,7 @@ use std::{
 use moorings_shm::sums::{self, KeyedSum, Sum};
 use rustix::{
     io::{Errno, read, readv, writev},
-    net::RecvFlags,
+    net::{RecvFlags, SendFlags},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::SockRef;
@@ -50,6 +50,8 @@ pub enum Cover {
     Clear,
     /// In the clear too, but checked by this sum, which its frame hides. Its seal then covers no bytes.
     Summed(KeyedSum),
+    /// The same, with no seal of its own, from pages that are [lent](crate::lending) to the socket.
+    Lent(KeyedSum),
 }
 
 /// A socket that belongs to no runtime until it has to be waited for. So any thread can take what has
@@ -215,8 +217,44 @@ impl Channel {
         self.write(&[], &[]).await
     }
 
-    /// The bytes are copied into the socket. Pages that were only lent to it could be freed and
-    /// reused while they wait there, and another value would then leave in the clear.
+    /// Like [`Self::send_piece`], for one that is [`Cover::Lent`].
+    pub async fn lend_piece(
+        &mut self,
+        (file, mut offset): (BorrowedFd<'_>, u64),
+        len: usize,
+    ) -> io::Result<()> {
+        let end = offset + len as u64;
+        while offset < end {
+            let queued = &mut self.queued;
+            let sending =
+                self.socket.when_ready(Interest::WRITABLE, |to| match queued.is_empty() {
+                    true => {
+                        let rest = (end - offset) as usize;
+                        rustix::fs::sendfile(to, file, Some(&mut offset), rest)
+                    }
+                    false => rustix::net::send(to, queued, SendFlags::MORE)
+                        .inspect(|count| drop(queued.drain(..count))),
+                });
+            not_ended(within(STALL_LIMIT, sending).await?)?;
+        }
+        Ok(())
+    }
+
+    pub fn segments_resent(&self) -> Option<u32> {
+        moorings_shm::socket::segments_resent(self.socket.fd().ok()?)
+    }
+
+    /// For a channel with nothing left to send, whose socket therefore has room.
+    pub fn send_at_once(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.queue(message);
+        let frame = std::mem::take(&mut self.queued);
+        match rustix::io::write(self.socket.fd()?, &frame)? == frame.len() {
+            true => Ok(()),
+            false => Err(io::ErrorKind::WriteZero.into()),
+        }
+    }
+
+    /// The bytes are copied into the socket.
     pub async fn send_piece(&mut self, bytes: &[u8], cover: Cover) -> io::Result<()> {
         assert!(bytes.len() <= MOST_PIECE_BYTES, "a piece of {} bytes is too long", bytes.len());
         if cover != Cover::Encrypted {
@@ -269,13 +307,14 @@ impl Channel {
         frame_follows: bool,
     ) -> io::Result<bool> {
         let (len, before) = (piece.len(), self.piece_len.min(piece.len()));
+        let tag_len = if matches!(cover, Cover::Lent(_)) { 0 } else { TAG_BYTES };
         let parts: [&mut [u8]; 3] = [
             &mut piece[before..],
-            &mut self.tag[self.piece_len - before..],
+            &mut self.tag[self.piece_len - before..tag_len],
             if frame_follows { &mut self.frame } else { &mut [] },
         ];
         self.piece_len += self.socket.read(parts, &mut self.early, self.reads_ahead).await?;
-        let Some(beyond) = self.piece_len.checked_sub(len + TAG_BYTES) else { return Ok(false) };
+        let Some(beyond) = self.piece_len.checked_sub(len + tag_len) else { return Ok(false) };
         (self.piece_len, self.frame_len) = (0, beyond);
         match cover {
             Cover::Encrypted => self.receiving.decrypt(piece, &self.tag)?,
@@ -283,7 +322,8 @@ impl Channel {
             Cover::Summed(sum) if sums::matches(Sum::Keyed(sum), piece) => {
                 self.receiving.verify(&[], &self.tag)?
             }
-            Cover::Summed(_) => {
+            Cover::Lent(sum) if sums::matches(Sum::Keyed(sum), piece) => {}
+            Cover::Summed(_) | Cover::Lent(_) => {
                 return Err(wire::garbled(
                     "bytes were altered on the way, or in the source's copy",
                 ));

@@ -21,6 +21,7 @@ mod crew;
 mod dial_back;
 mod forward;
 mod handshake;
+mod lending;
 mod line;
 mod link;
 mod on_link;

@@ -26,7 +26,7 @@ use crate::{
     path::{Path, Taken, Through},
     reversal::Reversals,
     socket::{STALL_LIMIT, within},
-    wire::{Next, Reply, Request},
+    wire::{Next, Receipt, Reply, Request},
 };
 
 const SHORT_PULL_BYTES: u64 = moorings_shm::stripes::LONGEST_UNCUT_BYTES as u64;
@@ -193,6 +193,8 @@ struct PoolState {
 pub struct Connection {
     pub channel: Box<Channel>,
     pub path: Taken,
+    /// Some of the reply was [lent](crate::lending).
+    pub owes_receipt: bool,
     pool: Arc<Pool>,
     lane: Lane,
     _turn: OwnedSemaphorePermit,
@@ -210,6 +212,9 @@ impl Connection {
 
     /// For a connection whose last reply has been read to its end.
     pub fn recycle(mut self) {
+        if self.owes_receipt && self.channel.send_at_once(&Receipt).is_err() {
+            return;
+        }
         self.channel.unwatch();
         let mut state = lock(&self.pool.state);
         state.let_down_at = None;
@@ -320,7 +325,14 @@ impl Pool {
                 Ok(reply) => {
                     self.note_reply_time(asked_at.elapsed());
                     return Ok((
-                        Connection { channel, path, pool: self, lane, _turn: turn },
+                        Connection {
+                            channel,
+                            path,
+                            owes_receipt: false,
+                            pool: self,
+                            lane,
+                            _turn: turn,
+                        },
                         reply,
                     ));
                 }

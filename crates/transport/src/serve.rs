@@ -16,6 +16,7 @@ use crate::{
     Published, Shared,
     ahead::Guess,
     channel::{Channel, Cover, MOST_PIECE_BYTES},
+    lending::Lending,
     line::{self, Turn},
     lock,
     pace::{Role, Stopwatch, trial, walls},
@@ -50,7 +51,15 @@ pub async fn send_ahead(
     (value, here): Guess,
 ) -> io::Result<()> {
     let len = here.borrow().whole_len();
-    send_reply(shared, channel, &Reply::Ahead(value, len), here, 0..len as usize, None).await
+    send_reply(
+        shared,
+        channel,
+        &Reply::Ahead(value, len),
+        here,
+        (0..len as usize, Lane::Short),
+        None,
+    )
+    .await
 }
 
 /// Queues the whole answer to a bundle's request for a tiny value, and says whether it was that. Being
@@ -111,7 +120,7 @@ pub async fn answer(
         let stripes = lock(&shared.arriving).get(&(value, pull)).cloned().unwrap_or_default();
         if let Some(arriving) = stripe_at(&stripes, part.start) {
             channel.send(&Reply::Sending).await?;
-            return send_part(shared, channel, (arriving, Feed::Pull), part, None).await;
+            return send_part(shared, channel, (arriving, Feed::Pull), (part, lane), None).await;
         }
     }
     let slab = match route {
@@ -160,7 +169,7 @@ pub async fn answer(
     // A short value is in the socket at once, whoever pulls it.
     let is_timed = lane == Lane::Long;
     let stopwatch = is_timed.then(|| Stopwatch::start(shared, puller, Role::Receiver, whole_len));
-    send_reply(shared, channel, &Reply::Sending, here, part, stopwatch.flatten()).await
+    send_reply(shared, channel, &Reply::Sending, here, (part, lane), stopwatch.flatten()).await
 }
 
 fn pong(shared: &Shared) -> Reply {
@@ -174,7 +183,7 @@ async fn send_reply(
     channel: &mut Channel,
     reply: &Reply,
     mut here: watch::Receiver<Prefix>,
-    part: Range<usize>,
+    (part, lane): (Range<usize>, Lane),
     stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
     let first = part.end.min(part.start + 1);
@@ -183,7 +192,7 @@ async fn send_reply(
         true => channel.queue(reply),
         false => channel.send(reply).await?,
     }
-    send_part(shared, channel, (here, Feed::Writer), part, stopwatch).await
+    send_part(shared, channel, (here, Feed::Writer), (part, lane), stopwatch).await
 }
 
 /// Sends each piece once it is here: written, or pulled and checked. Fails if that is cancelled.
@@ -191,11 +200,11 @@ async fn send_part(
     shared: &Shared,
     channel: &mut Channel,
     (mut here, feed): (watch::Receiver<Prefix>, Feed),
-    part: Range<usize>,
+    (part, lane): (Range<usize>, Lane),
     mut stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
     let longest_wait = line::longest_wait_for_chunk(here.borrow().whole_len());
-    let mut start = part.start;
+    let (mut start, mut lending) = (part.start, Lending::default());
     loop {
         let chunk_start = start - (start - part.start) % CHUNK_BYTES;
         let chunk = chunk_start..part.end.min(chunk_start.saturating_add(CHUNK_BYTES));
@@ -203,15 +212,28 @@ async fn send_part(
         let waiting_since = Instant::now();
         let Some(so_far) = await_bytes(channel, (&mut here, feed), least, longest_wait).await?
         else {
-            return channel.send(&Next::Stalled).await;
+            lending.note_last_send(channel);
+            channel.send(&Next::Stalled).await?;
+            return lending.await_receipt(channel).await;
         };
         let waited = waiting_since.elapsed();
         let end = so_far.range().end.min(chunk.end).min(start + MOST_PIECE_BYTES);
         let origin = so_far.range().start;
         let bytes = &so_far.as_slice()[start - origin..end - origin];
         let piece = describe(shared, &so_far, start, bytes);
-        channel.queue(&Next::Piece(piece));
-        channel.send_piece(bytes, piece.cover).await?;
+        if end == part.end && lane == Lane::Long {
+            lending.note_last_send(channel);
+        }
+        match piece.cover {
+            Cover::Summed(sum) if lane == Lane::Long && so_far.can_lend(start..end) => {
+                channel.queue(&Next::Piece(Piece { cover: Cover::Lent(sum), ..piece }));
+                lending.send(channel, &so_far, start..end).await?;
+            }
+            cover => {
+                channel.queue(&Next::Piece(piece));
+                channel.send_piece(bytes, cover).await?;
+            }
+        }
         shared.sent_bytes.fetch_add((end - start) as u64, Ordering::Relaxed);
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.excuse(waited);
@@ -219,7 +241,7 @@ async fn send_part(
         }
         if end == part.end {
             stopwatch.into_iter().for_each(Stopwatch::finish);
-            return Ok(());
+            return lending.await_receipt(channel).await;
         }
         if end == chunk.end {
             // Other pulls share this thread.

@@ -16,9 +16,9 @@ use std::{
 use super::{Room, Store};
 use crate::sums::{GUARDED_BYTES, Kept, PIECE_BYTES};
 
-struct Lease {
-    store: Store,
-    offset: u64,
+pub(super) struct Lease {
+    pub store: Store,
+    pub offset: u64,
     len: u64,
     is_draft: bool,
     /// No slice of a [`Blob`] reaches beyond this. It is short of `len` only for room that was lent.
@@ -26,12 +26,20 @@ struct Lease {
     sums: OnceLock<Box<Kept>>,
     fence: OnceLock<Fence>,
     is_allowed_in_clear: AtomicBool,
+    /// Each [`PageLoan`](super::PageLoan) that has not been ended, dropped ones included.
+    pub loans: AtomicU64,
 }
 
 impl Lease {
     fn sums(&self) -> Option<&Kept> {
         let len = self.len as usize;
         (len >= PIECE_BYTES).then(|| &**self.sums.get_or_init(|| Kept::new(len).into()))
+    }
+
+    fn fence(&self) -> Option<Fence> {
+        let pages = self.store.shared().lock().space_map.own_pages(self.offset, self.len)?;
+        let new = || Fence(Arc::new(FencedPages { store: self.store.clone(), pages }));
+        Some(self.fence.get_or_init(new).clone())
     }
 
     fn pointer(&self) -> *mut [u8] {
@@ -41,6 +49,9 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
+        if *self.loans.get_mut() > 0 {
+            self.fence();
+        }
         if let Some(fence) = self.fence.take() {
             self.store.shared().clear_soon(fence);
         } else if self.len > 0 && self.is_draft {
@@ -89,7 +100,7 @@ pub struct Filling {
 /// The part of a stretch or a stripe that was finished at some moment.
 #[derive(Clone)]
 pub struct Prefix {
-    lease: Arc<Lease>,
+    pub(super) lease: Arc<Lease>,
     start: usize,
     end: usize,
     grew_at: Instant,
@@ -146,6 +157,7 @@ impl BlobMut {
             sums: OnceLock::new(),
             fence: OnceLock::new(),
             is_allowed_in_clear: false.into(),
+            loans: 0.into(),
         }))
     }
 
@@ -265,10 +277,7 @@ impl Blob {
     /// back with the last reference as usual, and its addresses only once the fence has gone too.
     /// `None` if it shares a page with others.
     pub fn fence(&self) -> Option<Fence> {
-        let Lease { store, offset, len, fence, .. } = &*self.0;
-        let pages = store.shared().lock().space_map.own_pages(*offset, *len)?;
-        let new = || Fence(Arc::new(FencedPages { store: store.clone(), pages }));
-        Some(fence.get_or_init(new).clone())
+        self.0.fence()
     }
 
     /// Whether the memory would stay in use if this reference were dropped.

@@ -10,6 +10,7 @@ mod ceilings;
 mod file;
 #[cfg(test)]
 mod fragmentation;
+mod loan;
 mod promotion;
 mod space_map;
 mod stretches;
@@ -25,6 +26,7 @@ use std::{
 pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix, WeakBlob};
 use ceilings::Ceilings;
 use file::{Allowance, MappedFile};
+pub use loan::PageLoan;
 pub use moorings_types::{Budget, Room};
 use space_map::SpaceMap;
 

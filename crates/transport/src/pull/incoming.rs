@@ -77,6 +77,7 @@ impl Incoming {
         self.heard_at = Instant::now();
         let counted = if is_whole { len.into() } else { 0 };
         self.connection.count_received(counted);
+        self.connection.owes_receipt |= matches!(cover, Cover::Lent(_));
         self.stopwatch.iter_mut().for_each(|stopwatch| stopwatch.count(counted));
         if !is_whole {
             return Ok(false);
@@ -85,7 +86,7 @@ impl Incoming {
             return Err(wire::garbled("the source's copy no longer matches its checksum"));
         }
         let sum = match cover {
-            Cover::Summed(sum) => Some(Sum::Keyed(sum)),
+            Cover::Summed(sum) | Cover::Lent(sum) => Some(Sum::Keyed(sum)),
             _ => sum.or_else(|| {
                 GUARDED_BYTES.contains(&whole_len).then(|| Sum::Plain(sums::plain(piece)))
             }),

@@ -46,7 +46,8 @@ pub(crate) fn copy_in(
     let (whole, loan) = room.whole();
     if len > stripes::LONGEST_UNCUT_BYTES {
         let on_progress = follower.map_or::<OnProgress, _>(&|_, _| (), |(told, _)| told);
-        return copy_in_pieces(whole, &loan.session, parts, wait, on_progress);
+        let copy = |whole: Piece| copy_in_pieces(whole, &loan.session, parts, wait, on_progress);
+        return whole.share_out(copy).map_err(no_memory)?;
     }
     let on_written = |so_far: &[u8]| {
         if let Some((on_progress, sum_of)) = follower {

@@ -74,7 +74,7 @@ use crate::{
     descriptors::Opened,
     janitor::Leftovers,
     keyed::Keyed,
-    mapping::{Mapping, READ_WRITE},
+    mapping::{Mapping, READ_WRITE, seed},
     stripes, sums, uncached,
 };
 
@@ -258,7 +258,7 @@ impl<P> Writable<P> {
     /// All of it. The pin stays in reach, so that a writer can tell the node how far it has come.
     pub fn whole(&mut self) -> (Piece<'_>, &P) {
         let Stretch { pin, arena, offset, len } = &self.0;
-        (Piece { arena, offset: *offset, len: *len }, pin)
+        (Piece { arena, offset: *offset, len: *len, is_open: false }, pin)
     }
 
     /// Zeros, which will become this stretch's bytes. It must be whole pages.
@@ -278,14 +278,30 @@ pub struct Piece<'a> {
     arena: &'a Arena,
     offset: u64,
     len: usize,
+    /// It is part of one that is being [shared out](Self::share_out).
+    is_open: bool,
 }
 
 impl<'a> Piece<'a> {
+    /// For work that will [split](Self::split) it among threads. Without a key, its pages are writable
+    /// throughout, since opening and closing each part would interrupt all those threads twice.
+    pub fn share_out<T>(self, work: impl FnOnce(Piece<'_>) -> T) -> io::Result<T> {
+        let bytes = self.offset as usize..self.offset as usize + self.len;
+        let has_key = self.arena.keyed.as_ref().is_some_and(|keyed| bytes.end <= keyed.len());
+        if has_key || self.is_open || !bytes.start.is_multiple_of(page_bytes()) {
+            return Ok(work(self));
+        }
+        // SAFETY: pieces don't overlap, so no two that start on a page can share one.
+        let _opening = unsafe { self.arena.mapping.open(bytes) }?;
+        Ok(work(Piece { is_open: true, ..self }))
+    }
+
     /// Cuts it up for several threads. Every piece but the last has exactly `each_bytes`.
     pub fn split(self, each_bytes: usize) -> impl Iterator<Item = Piece<'a>> {
-        let Self { arena, offset, len } = self;
+        let Self { arena, offset, len, is_open } = self;
         (0..len).step_by(each_bytes).map(move |start| Piece {
             arena,
+            is_open,
             offset: offset + start as u64,
             len: each_bytes.min(len - start),
         })
@@ -357,8 +373,9 @@ impl<'a> Piece<'a> {
         {
             pager(self.offset..self.offset + len as u64);
         }
-        let write_through = |mapping: &Mapping, start| {
-            mapping.populate(start..start + len)?;
+        let write_through = |mapping: &Mapping, start: usize| {
+            let seed = |at| _ = arena.file.fd().map(|file| seed(file, offset - start + at));
+            mapping.populate(start..start + len, &seed)?;
             // SAFETY: this is the start of the piece, which nothing else can reach.
             write(unsafe { slice::from_raw_parts_mut(mapping.start().add(start), len) });
             Ok(())
@@ -369,6 +386,9 @@ impl<'a> Piece<'a> {
         }
         if let Some(keyed) = arena.keyed.as_ref().filter(|keyed| offset + len <= keyed.len()) {
             return keyed.with_key(|mapping| write_through(mapping, offset));
+        }
+        if self.is_open {
+            return write_through(&arena.mapping, offset);
         }
         if lead == 0 && len >= LEAST_BYTES_TO_OPEN {
             // SAFETY: pieces don't overlap, so no two that start on a page can share one.
@@ -425,7 +445,8 @@ impl<P> Window<P> {
         assert!(!self.is_sealed.swap(true, SeqCst), "a window is sealed only once");
         let room = self.room();
         let (arena, offset, len) = (&*room.arena, room.offset, room.len);
-        let unstarted = Mutex::new(Piece { arena, offset, len }.split(stripes::len_for(len)));
+        let whole = Piece { arena, offset, len, is_open: false };
+        let unstarted = Mutex::new(whole.split(stripes::len_for(len)));
         let (mapping, next) = (&self.mapping, || unstarted.lock().ok()?.next());
         let move_stripe = |stripe: Piece| {
             let first = stripe.offset - offset;

@@ -18,7 +18,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{self, MemfdFlags, SealFlags},
+    fs::{self, FallocateFlags, MemfdFlags, SealFlags},
     io::Errno,
     mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags},
 };
@@ -57,6 +57,14 @@ fn are_shared_huge_pages_unasked() -> bool {
         ANSWER.store(1 + u8::from(setting.is_ok_and(is_on)), Relaxed);
     }
     ANSWER.load(Relaxed) == 2
+}
+
+/// Calls [`seed`] for the place in the file of this byte of a mapping.
+pub(crate) type Seed<'a> = &'a dyn Fn(usize);
+
+/// Gives the file a page here, if it can, and does not map it.
+pub(crate) fn seed(file: BorrowedFd, offset: usize) {
+    let _ = fs::fallocate(file, FallocateFlags::KEEP_SIZE, offset as u64, 1);
 }
 
 pub(crate) struct Mapping {
@@ -146,11 +154,13 @@ impl Mapping {
 
     /// Brings in these bytes' pages, as huge ones where they fill any. A few system calls in place of
     /// a fault for each page, and an error in place of SIGBUS.
-    pub fn populate(&self, bytes: Range<usize>) -> io::Result<()> {
+    pub fn populate(&self, bytes: Range<usize>, seed: Seed) -> io::Result<()> {
         assert!(bytes.start <= bytes.end && bytes.end <= self.len);
         let (start, end) = (self.start.addr() + bytes.start, self.start.addr() + bytes.end);
         let huge = start.next_multiple_of(HUGE_PAGE_BYTES)..end - end % HUGE_PAGE_BYTES;
-        huge.step_by(HUGE_PAGE_BYTES).for_each(|at| self.try_huge_page(at - self.start.addr()));
+        for address in huge.step_by(HUGE_PAGE_BYTES) {
+            self.try_huge_page(address - self.start.addr(), seed);
+        }
         self.populate_small(bytes)
     }
 
@@ -186,7 +196,7 @@ impl Mapping {
         }
     }
 
-    fn try_huge_page(&self, offset: usize) {
+    fn try_huge_page(&self, offset: usize, seed: Seed) {
         static PAUSED_UNTIL_S: AtomicU64 = AtomicU64::new(0);
         static EXCESS_US: AtomicU64 = AtomicU64::new(0);
         let began = boottime();
@@ -195,7 +205,7 @@ impl Mapping {
         if began.as_secs() < PAUSED_UNTIL_S.load(Relaxed) || self.is_resident(offset) {
             return;
         }
-        let (took, is_made) = self.make_huge_page(offset);
+        let (took, is_made) = self.make_huge_pages(offset..offset + HUGE_PAGE_BYTES, seed);
         let worth = if is_made { WORTH_OF_A_HUGE_PAGE } else { WORTH_OF_A_TRY };
         let excess = Duration::from_micros(EXCESS_US.swap(0, Relaxed));
         let excess = (excess + took).saturating_sub(worth);
@@ -221,18 +231,18 @@ impl Mapping {
         found & 1 == 1
     }
 
-    /// Only a hint. Says how much CPU the kernel took for it, and whether it made one.
-    pub fn make_huge_page(&self, offset: usize) -> (Duration, bool) {
-        assert!(offset + HUGE_PAGE_BYTES <= self.len);
-        let address = self.start.addr() + offset;
-        // The kernel will only collapse a stretch that has a page already.
-        let _ = self.bring_in(address..address + 1);
+    /// Only a hint. Says how much CPU the kernel took for it, and whether it made them all.
+    pub fn make_huge_pages(&self, bytes: Range<usize>, seed: Seed) -> (Duration, bool) {
+        assert!(bytes.end <= self.len);
+        // The kernel will only collapse a stretch that has a page already. One that was mapped would
+        // need a page table, and to take that away again the kernel interrupts every core.
+        bytes.clone().step_by(HUGE_PAGE_BYTES).for_each(seed);
         let before = cpu_time();
-        self.allow_huge_pages(offset..offset + HUGE_PAGE_BYTES, true);
+        self.allow_huge_pages(bytes.clone(), true);
         // SAFETY: the range is ours, and this advice changes no contents.
         let outcome =
-            unsafe { libc::madvise(self.start.with_addr(address), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
-        self.allow_huge_pages(offset..offset + HUGE_PAGE_BYTES, false);
+            unsafe { libc::madvise(self.start.byte_add(bytes.start), bytes.len(), MADV_COLLAPSE) };
+        self.allow_huge_pages(bytes, false);
         (cpu_time() - before, outcome == 0)
     }
 

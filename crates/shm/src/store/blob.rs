@@ -369,4 +369,10 @@ impl Prefaulter {
             store.shared().file.prefault(offset + part.start..offset + end);
         }
     }
+
+    /// Whether that would do nothing. The part must be within the blob, and not empty.
+    pub fn is_needless(&self, part: Range<u64>) -> bool {
+        let Lease { store, offset, .. } = &*self.0;
+        store.shared().file.is_warm(&(offset + part.start..offset + part.end))
+    }
 }

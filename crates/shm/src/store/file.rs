@@ -17,7 +17,7 @@ use rustix::{
 use crate::{
     arena_lock::lock_all,
     boottime, cpu_time,
-    mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE},
+    mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE, seed},
 };
 
 /// Huge pages that are made ahead of need may take a hundredth of a core, saved up for a minute.
@@ -119,7 +119,8 @@ impl MappedFile {
             (len as usize, thread::available_parallelism()?.get().min(MOST_THREADS));
         let bring_in = |first| {
             (first..len).step_by(threads * HUGE_PAGE_BYTES).try_for_each(|start| {
-                self.mapping.populate(start..len.min(start + HUGE_PAGE_BYTES))
+                self.mapping
+                    .populate(start..len.min(start + HUGE_PAGE_BYTES), &|at| seed(self.fd(), at))
             })
         };
         thread::scope(|scope| {
@@ -141,15 +142,20 @@ impl MappedFile {
     }
 
     pub fn make_huge(&self, pages: &Range<u64>, allowance: &mut Allowance) {
-        allowance.spend_on(|| _ = self.mapping.make_huge_page(pages.start as usize));
+        let bytes = pages.start as usize..pages.end as usize;
+        allowance.spend_on(|| _ = self.mapping.make_huge_pages(bytes, &|at| seed(self.fd(), at)));
     }
 
     /// Takes the page faults of a coming write in one go. Only a hint.
     pub fn prefault(&self, range: Range<u64>) {
-        let (start, end) = (range.start as usize, range.end as usize);
         // Warm pages are mapped here already, and only walking them costs as much as their checksum.
-        if !self.mapping.is_warm(start..end) {
-            let _ = self.mapping.populate(start..end);
+        if !self.is_warm(&range) {
+            let bytes = range.start as usize..range.end as usize;
+            let _ = self.mapping.populate(bytes, &|at| seed(self.fd(), at));
         }
+    }
+
+    pub fn is_warm(&self, range: &Range<u64>) -> bool {
+        self.mapping.is_warm(range.start as usize..range.end as usize)
     }
 }

@@ -11,6 +11,8 @@ use crate::peers::Lane;
 const STEP_BYTES: u64 = stripes::UNIT_BYTES as u64;
 /// Below this, the system call would cost more on warm pages than it saves on fresh ones.
 const LEAST_BYTES: u64 = 64 << 10;
+/// To find that a longer stripe is warm would hold up its first bytes for longer than starting a thread does.
+const MOST_BYTES_TO_SAMPLE: u64 = 32 << 20;
 /// A helper that takes longer over a step is waiting for a core.
 const LONGEST_STEP: Duration = Duration::from_millis(10);
 
@@ -28,6 +30,9 @@ impl Prefaulting {
             if part.end - part.start >= LEAST_BYTES {
                 prefaulter.prefault(part);
             }
+            return None;
+        }
+        if part.end - part.start <= MOST_BYTES_TO_SAMPLE && prefaulter.is_needless(part.clone()) {
             return None;
         }
         let (stop, first) = (CancellationToken::new(), part.start..part.start + STEP_BYTES);

@@ -14,7 +14,8 @@ from .timing import starts
 
 LONG, HUGE = "long", "huge"
 BYTES_PER_S = 100e6  # Of each host's long values.
-FILL = 0.75  # While no huge value needs room. The mean is 60 to 65%.
+FILL = 0.9  # While no huge value needs room. The mean is about 70%.
+KEPT_BESIDE_HUGE = 0.97  # Of a store, for its share of the kept copies and a huge value together.
 COPIES = 3  # The owner's, the backup's and the consumer's.
 LONGEST_SHARE = 8  # A long value has up to this part of the largest huge one.
 HUGE_EVERY_S = 8.0
@@ -55,7 +56,7 @@ def draw(options: Namespace, hosts: int, span: tuple, rng) -> list[Exchange]:
     return sorted(plan, key=lambda exchange: exchange.start)
 
 
-def drops(plan: list[Exchange], room_bytes: float) -> dict[Exchange, float]:
+def drops(plan: list[Exchange], hosts: int, memory: int) -> dict[Exchange, float]:
     """When each long value goes: oldest first, as soon as newer ones need its room."""
     changes = [(it.start, it.size, it) for it in plan if it.kind == LONG]
     for it in plan:
@@ -63,11 +64,18 @@ def drops(plan: list[Exchange], room_bytes: float) -> dict[Exchange, float]:
             before, after = (it.start + seconds for seconds in HUGE_ROOM_S)
             changes += [(before, it.size, it), (after, -it.size, it)]
     live: deque[Exchange] = deque()
-    found, live_bytes = {}, 0
+    found, live_bytes, huge_bytes = {}, 0, 0
     for at_s, size, exchange in sorted(changes):
-        live_bytes += size
-        live.extend([exchange] * (exchange.kind == LONG))
-        while live and live_bytes > FILL * room_bytes / COPIES:
+        if exchange.kind == LONG:
+            live.append(exchange)
+            live_bytes += size
+        else:
+            huge_bytes += size
+        most_bytes = min(
+            FILL * hosts * memory / COPIES - huge_bytes,
+            (KEPT_BESIDE_HUGE * memory - huge_bytes) * hosts / (COPIES - 1),
+        )
+        while live and live_bytes > most_bytes:
             live_bytes -= live[0].size
             found[live.popleft()] = at_s
     return found

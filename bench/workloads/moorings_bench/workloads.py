@@ -53,7 +53,7 @@ def _bytes(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
 
 def _full(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
     exchanges = full.draw(options, hosts, span, rng)
-    player = partial(full.HoldingPlayer, drops=full.drops(exchanges, hosts * options.memory))
+    player = partial(full.HoldingPlayer, drops=full.drops(exchanges, hosts, options.memory))
     return Workload(full.WORKERS_OF_A_HOST * hosts, exchanges, player)
 
 

@@ -5,6 +5,7 @@ mod bundles;
 mod connections;
 mod control;
 mod harness;
+mod lending;
 mod on_loop;
 mod packets;
 mod proxy;

@@ -50,6 +50,9 @@ impl Crowd {
             hosts.iter().map(|host| Proxy::on_replies(host.peer(), lane(host.id.0))).collect();
         let sources = hosts.iter().map(|_| Proxy::on_replies(hosts[0].peer(), lane(0))).collect();
         for host in &hosts[1..] {
+            // A virtual machine's fresh pages can take long enough to pass for silence too.
+            let room = host.store.allocate(len as u64, Room::Fetched).unwrap();
+            room.prefaulter().prefault(0..len as u64);
             proxies.iter().for_each(|proxy| host.transport.warm(proxy.peer.clone()));
         }
         hosts[0].publish(value, &bytes);

@@ -156,6 +156,25 @@ fn a_host_learns_no_more_than_six_neighbours() {
 }
 
 #[test]
+fn former_neighbours_make_way_only_once_they_keep_nothing() {
+    let to = |hosts: &[usize]| Vec::from_iter(hosts.iter().map(|host| (0, *host, MB)));
+    let mut ranks = Ranks::new(16, Settings::default());
+    let groups = ranks.cluster.log.view.open_groups_of(ranks.workers[0].node);
+    let backups = BTreeSet::from_iter(groups.flat_map(|(_, group)| group.named()));
+    let others = Vec::from_iter((1..16).filter(|it| !backups.contains(&ranks.workers[*it].node)));
+    let (first, second) = (to(&others[..6]), to(&others[6..12]));
+    ranks.repeat(20, &first);
+    assert_eq!((ranks.second_transfers, ranks.fatal_pairs()), (0, 6));
+
+    let kept = std::mem::take(&mut ranks.held);
+    ranks.repeat(150, &second);
+    assert_eq!((ranks.second_transfers, ranks.aimed_groups()), (6, 6));
+    ranks.held.extend(kept);
+    ranks.repeat(30, &second);
+    assert_eq!((ranks.second_transfers, ranks.fatal_pairs()), (0, 6));
+}
+
+#[test]
 fn random_consumers_open_no_groups() {
     let (mut ranks, mut rng) = (Ranks::new(20, Settings::default()), fastrand::Rng::with_seed(0));
     for _ in 0..60 {

@@ -68,6 +68,11 @@ impl Aims {
         self.backups.contains(&consumer) || self.missed.contains(&consumer)
     }
 
+    /// No group is ever closed, so neighbours that come and go must leave half of them to puts that are aimed.
+    pub fn can_spare_a_group_for(&self, cx: &Context, consumer: NodeId) -> bool {
+        self.backups.contains(&consumer) || self.learned.len() < most_groups(cx) / 2
+    }
+
     /// The value has just been put in a group, which may or may not have a consumer among its keepers.
     pub fn deliver(&mut self, cx: &mut Context, handle: Handle, mut consumers: Vec<NodeId>) {
         let (view, count) = (cx.view().clone(), consumers.len());

@@ -5,7 +5,8 @@
 //!
 //! Invariants:
 //!
-//! - Beyond its ordinary backups, a node guesses at no more than [`MOST_NEIGHBOURS`] hosts.
+//! - Beyond its ordinary backups, a node guesses at no more than [`MOST_NEIGHBOURS`] hosts. It gives one up
+//!   for another only while that keeps none of its bytes, so no more than those are paired with it by guesses.
 //! - A guess leaves a host with no more of this node's bytes than its part of a quarter of that store.
 //!
 //! See journal/decisions/learned-backups.md.
@@ -29,6 +30,9 @@ const LEAST_BYTES: u64 = 4 << 10;
 /// As many as a cell of a grid in three dimensions has. Each is one more pair of hosts whose deaths lose something.
 const MOST_NEIGHBOURS: usize = 6;
 
+/// A neighbour that has not been guessed at for this long may be replaced. Its group stays open, and empty.
+const NEIGHBOUR_IDLE_AFTER: Duration = Duration::from_secs(60);
+
 /// Guesses take no more than one part in this many of a store.
 const PARTS_OF_A_STORE: u64 = 4;
 
@@ -49,8 +53,8 @@ pub(crate) struct Guesses {
     remembered: Table<ValueId, Series>,
     /// The keepers of this node's ordinary groups.
     ordinary: BTreeSet<NodeId>,
-    /// The other members that it guesses at.
-    neighbours: BTreeSet<NodeId>,
+    /// The other members that it guesses at, each with when it last did.
+    neighbours: BTreeMap<NodeId, Time>,
     /// For each of its backups, how many of this node's bytes a guess may leave there.
     shares: BTreeMap<NodeId, u64>,
     /// How much this host may still take in for what it has put.
@@ -66,7 +70,7 @@ fn series((worker, _): CallKey, size: u64) -> Option<Series> {
 impl Puts {
     /// A host that does not keep the value has fetched it. It is named if it may become a backup.
     pub fn on_fetching(&mut self, cx: &mut Context, host: Option<NodeId>, value: ValueId) {
-        self.guesses.on_fetched(cx, host, value, &mut self.aims);
+        self.guesses.on_fetched(cx, host, value, (&mut self.aims, &self.sizes));
     }
 }
 
@@ -76,7 +80,7 @@ impl Guesses {
         let view = cx.view();
         let own = || view.open_groups_of(cx.me()).map(|(_, group)| group);
         self.ordinary = own().filter(|it| it.aim.is_none()).flat_map(Group::followers).collect();
-        self.neighbours.retain(|node| view.is_staying(*node) && !self.ordinary.contains(node));
+        self.neighbours.retain(|node, _| view.is_staying(*node) && !self.ordinary.contains(node));
         self.feeders.retain(|node, _| cx.is_member(*node));
 
         let mut owners: BTreeMap<NodeId, BTreeSet<NodeId>> =
@@ -105,7 +109,10 @@ impl Guesses {
         let series = series(key, size).filter(|_| !is_aimed)?;
         let (guess, forgotten) = self.habits.entry(series).or_default().begin(key.1);
         forgotten.into_iter().for_each(|value| _ = self.remembered.remove(&value));
-        let host = guess.filter(|it| self.ordinary.contains(it) || self.neighbours.contains(it))?;
+        let host = guess?;
+        if !self.ordinary.contains(&host) {
+            *self.neighbours.get_mut(&host)? = cx.now();
+        }
         let fits = sizes.kept_by(cx, host).saturating_add(size) <= *self.shares.get(&host)?;
         (fits || cx.has(Flaw::GuessBeyondShare)).then_some(host)
     }
@@ -123,18 +130,31 @@ impl Guesses {
         cx: &mut Context,
         host: Option<NodeId>,
         value: ValueId,
-        aims: &mut Aims,
+        (aims, sizes): (&mut Aims, &Sizes),
     ) {
         let habit = self.remembered.get(&value).and_then(|series| self.habits.get_mut(series));
         if habit.is_some_and(|habit| habit.note_fetched(value, host))
             && let Some(host) = host
             && !self.ordinary.contains(&host)
-            && (self.neighbours.len() < MOST_NEIGHBOURS || self.neighbours.contains(&host))
             && !cx.is_laden(host)
+            && let Some(replaced) = self.place_for(cx, host, aims, sizes)
             && aims.learn(cx, host)
         {
-            self.neighbours.insert(host);
+            self.neighbours.remove(&replaced);
+            self.neighbours.insert(host, cx.now());
         }
+    }
+
+    /// The neighbour whose place this host would take, which is itself if it needs nobody's.
+    fn place_for(&self, cx: &Context, host: NodeId, aims: &Aims, sizes: &Sizes) -> Option<NodeId> {
+        if self.neighbours.len() < MOST_NEIGHBOURS || self.neighbours.contains_key(&host) {
+            return Some(host);
+        }
+        let is_idle = |(node, at): &(&NodeId, &Time)| {
+            **at + NEIGHBOUR_IDLE_AFTER <= cx.now() && sizes.kept_by(cx, **node) == 0
+        };
+        let idle = self.neighbours.iter().find(is_idle)?;
+        aims.can_spare_a_group_for(cx, host).then_some(*idle.0)
     }
 
     pub fn remove_worker(&mut self, worker: u32) {

@@ -93,7 +93,7 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "this worker's earlier messages did not reach another host in time; try again, and \
              look for silent hosts with `moorings status`",
         ),
-        (_, Waiting::Fetching { .. } | Waiting::Part { .. }) => (
+        (_, Waiting::Fetch(..)) => (
             Kind::Unavailable,
             "the value did not arrive in time; try again, and look for silent or full hosts with \
              `moorings status`, and for a failing disk in its keepers' logs",

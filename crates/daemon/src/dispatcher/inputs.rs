@@ -135,7 +135,7 @@ impl Dispatcher {
             }
             transport::Event::GivenBack { pull } => match self.calls.caller_of(pull) {
                 Some(call) => {
-                    self.calls.end_pull(call);
+                    self.calls.set_pull(call, None);
                     self.call_handler().advance(call);
                 }
                 None => self.copies.on_given_back(pull, &mut self.host),
@@ -146,8 +146,10 @@ impl Dispatcher {
                     self.host.catch_up();
                 } else if let Some(value) = self.copies.value_of(pull) {
                     self.host.node_mut().into_iter().for_each(|node| node.lacking(value, source));
-                } else {
-                    self.calls.note_lacking(pull, source);
+                } else if let Some((fetch, ..)) =
+                    self.calls.caller_of(pull).and_then(|it| self.calls.fetch(it))
+                {
+                    fetch.note_lacking(source);
                 }
             }
             transport::Event::Question { question, answer } => {

@@ -351,7 +351,7 @@ impl Dispatcher {
         for (_, call) in self.calls.deadlines(self.now) {
             self.step(Step::Advance(call));
             let Some(deadline) = self.calls.review_deadline(call) else { continue };
-            if self.call_handler().is_out_of_room(call, arriving) || deadline <= self.now {
+            if self.call_handler().gives_up(call, arriving).unwrap_or(deadline <= self.now) {
                 self.step(Step::Abandon(call));
                 self.call_handler().warn_if_unstoppable(call);
             }

@@ -1,17 +1,15 @@
 //! Answers workers' calls: each exactly once, and none that can be stopped waits for ever.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use moorings_ipc::{Call, Failure, LONG_BODY_SITE, Notice, Outcome};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
-    admission::State, calls::progress::Word,
+    calls::{fetch::Fetch, progress::Word},
 };
-use moorings_shm::Blob;
-use rustc_hash::FxHashSet;
 
 use crate::{
-    failures, peers,
+    failures,
     store::copies::Copies,
     workers::{
         Workers,
@@ -71,21 +69,10 @@ impl CallHandler<'_> {
                 node.wrap(worker, id, blob.len(), to)?;
                 Waiting::Body(blob)
             }
-            Call::Fetch { handle, .. } if !handle.has_value() => return Err(Misuse),
-            Call::Fetch { handle, slab: None } if self.copies.is_only_on_disk(handle.value) => {
-                node.duplicate(worker, handle)?;
-                Waiting::part(handle, Slab::range(0..handle.size))
-            }
-            Call::Fetch { handle, slab: None } => {
-                node.fetch(worker, id, handle)?;
-                Waiting::Fetching { handle, part: None }
-            }
-            Call::Fetch { handle, slab: Some(part) } => {
-                if part.span().end > handle.size {
-                    return Err(Misuse);
-                }
-                node.duplicate(worker, handle)?;
-                Waiting::part(handle, part)
+            Call::Fetch { handle, slab } => {
+                let is_spilled = self.copies.is_only_on_disk(handle.value);
+                let part = slab.or_else(|| is_spilled.then(|| Slab::range(0..handle.size)));
+                Waiting::Fetch(Fetch::begin(node, key, handle, part, self.now)?, Default::default())
             }
             Call::Keepers(value) => {
                 let view = node.view();
@@ -154,10 +141,7 @@ impl CallHandler<'_> {
             self.wait(key, Waiting::Peers(None));
         }
         match self.calls.waiting(key) {
-            Some(Waiting::Part { handle, part, .. }) => {
-                let (handle, part) = (*handle, part.clone());
-                self.fetch_part(key, handle, part)
-            }
+            Some(Waiting::Fetch(..)) => self.advance_fetch(key),
             Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
                 self.call_again(key)
             }
@@ -172,9 +156,7 @@ impl CallHandler<'_> {
 
     /// For the chores. Tells the protocol whose bytes have moved.
     pub fn review_progress(&mut self) {
-        let pulled = FxHashSet::from_iter(self.copies.take_advances());
-        pulled.iter().for_each(|value| self.note_pull(*value));
-        self.calls.note_fetches(&pulled, self.now);
+        Vec::from_iter(self.copies.take_advances()).into_iter().for_each(|it| self.note_pull(it));
         self.calls.progress.review(self.host, self.now);
     }
 
@@ -193,29 +175,6 @@ impl CallHandler<'_> {
         }
     }
 
-    /// For the chores. Says whether this is a fetch that is to stop waiting for room on this host.
-    /// One that the room of other fetches' `arriving` bytes would take is waiting for other hosts.
-    pub fn is_out_of_room(&mut self, key: CallKey, arriving: u64) -> bool {
-        let len = match self.calls.waiting(key) {
-            // It only gives way for a moment, whether or not there is room.
-            Some(Waiting::Fetching { handle, .. } | Waiting::Part { handle, .. })
-                if self.copies.admission.is_paused(handle.value, self.now) =>
-            {
-                return false;
-            }
-            Some(Waiting::Fetching { handle, .. }) => {
-                let state = self.copies.admission.state_of(handle.value);
-                matches!(state, Some(State::Waiting(_))).then_some(handle.size)
-            }
-            Some(Waiting::Part { part, pull, reading, .. }) => {
-                (pull.is_none() && reading.is_none()).then(|| part.packed_bytes())
-            }
-            _ => return false,
-        };
-        self.calls.note_no_room(key, len.filter(|len| *len > arriving), self.now)
-            || len.is_some_and(|len| len > self.copies.usage().capacity)
-    }
-
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
             None => {
@@ -229,7 +188,10 @@ impl CallHandler<'_> {
                 self.host.abandon_securing(worker, id);
                 failures::explain(Reason::Abandoned, &Waiting::Mail)
             }
-            Some(Waiting::Body(_) | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
+            Some(Waiting::Fetch(fetch, _)) if fetch.own_part().is_some() => {
+                return self.on_failed(key, Reason::Abandoned);
+            }
+            Some(Waiting::Body(_) | Waiting::Fetch(..) | Waiting::Peers(_)) => {
                 if let Some(node) = self.host.node_mut() {
                     node.abandon(worker, id);
                 }
@@ -237,7 +199,6 @@ impl CallHandler<'_> {
             }
             Some(waiting) => failures::explain(Reason::Abandoned, waiting),
         };
-        let failure = self.calls.lacked_room(key).map_or(failure, |len| self.store_full(len));
         self.answer(key, Err(failure));
     }
 
@@ -295,27 +256,6 @@ impl CallHandler<'_> {
         }
     }
 
-    pub fn on_part_pulled(&mut self, key: CallKey, blob: Blob) {
-        let (whole, blob) = (0..blob.len(), Arc::new(blob));
-        self.calls.note_advance(key, self.now);
-        if let Some(Waiting::Part { handle, .. }) = self.calls.waiting(key) {
-            self.copies.bring_back(handle.value, &blob, self.host);
-        }
-        self.lend(key, blob, whole);
-    }
-
-    /// No keeper has it to give. Only the protocol knows what that means, so the part is to be cut from
-    /// a whole fetch.
-    fn fetch_whole_for_part(&mut self, key @ (worker, id): CallKey) {
-        let Some(Waiting::Part { handle, part, .. }) = self.calls.waiting(key) else { return };
-        let (handle, part) = (*handle, part.clone());
-        self.wait(key, Waiting::Fetching { handle, part: Some(part) });
-        if let Some(node) = self.host.node_mut() {
-            // The call made this handle for itself, so the worker holds it.
-            _ = node.fetch(worker, id, handle).and_then(|()| node.drop_handle(worker, handle));
-        }
-    }
-
     pub fn wait(&mut self, key: CallKey, waiting: Waiting) {
         self.calls.wait(key, waiting, self.now);
     }
@@ -348,17 +288,17 @@ impl CallHandler<'_> {
     }
 
     pub fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
-        if let (Some(Waiting::Part { handle, .. }), Some(node)) =
+        if let (Some(Waiting::Fetch(fetch, _)), Some(node)) =
             (self.calls.close(key), self.host.node_mut())
         {
-            // The call made this handle for itself, so the worker holds it.
-            _ = node.drop_handle(worker, handle);
+            fetch.end(node, worker);
         }
         self.workers.notify(worker, &Notice::Done(id, answer));
     }
 
     fn on_failed(&mut self, key: CallKey, reason: Reason) {
-        if let (Reason::Abandoned, Some(len)) = (reason, self.calls.lacked_room(key)) {
+        let lacked_room = self.calls.fetch(key).and_then(|(fetch, ..)| fetch.lacked_room());
+        if let (Reason::Abandoned, Some(len)) = (reason, lacked_room) {
             return self.answer(key, Err(self.store_full(len)));
         }
         let view = self.view_revision();
@@ -388,74 +328,6 @@ impl CallHandler<'_> {
 
     pub(super) fn store_full(&self, len: u64) -> Failure {
         failures::store_full(len, self.host, self.copies, self.workers)
-    }
-
-    fn on_fetched(&mut self, key: CallKey, value: ValueId) {
-        let blob = self.copies.use_blob(value).expect("a fetch ends only once its copy is here");
-        let part = match self.calls.waiting(key) {
-            Some(Waiting::Fetching { part: Some(part), .. }) => part.span(),
-            _ => 0..blob.len(),
-        };
-        self.lend(key, blob, part);
-    }
-
-    /// Called again for as long as the fetch waits, since room may come free or the keepers change.
-    fn fetch_part(&mut self, key: CallKey, handle: Handle, part: Slab) {
-        if self.host.node().is_some_and(|node| node.refuses_to_fetch(handle)) {
-            return self.fetch_whole_for_part(key);
-        }
-        let value = handle.value;
-        if let Some(blob) = self.copies.use_blob(value) {
-            return self.lend(key, blob, part.span());
-        }
-        let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
-        let Some(Waiting::Part { reading, lacking, pull, patience, .. }) = self.calls.waiting(key)
-        else {
-            return;
-        };
-        if self.copies.is_only_on_disk(value) {
-            if let Some(blob) = self.copies.read_back(value, &part, reading, self.now) {
-                self.calls.note_advance(key, self.now);
-                return self.lend(key, blob, 0..part.packed_bytes());
-            }
-            // Another keeper races a slow disk. If there is room for only one, they take turns.
-            match (reading, pull) {
-                (None, Some((pull, _))) if pull.quiet_for() > *patience => {
-                    *patience *= 2;
-                    return self.calls.end_pull(key);
-                }
-                (_, Some(_)) => {}
-                (Some(reading), None) if reading.is_late(self.now) && !hosts.is_empty() => {}
-                _ => return,
-            }
-        } else if reading.is_some() || hosts.iter().all(|host| lacking.contains(host)) {
-            return self.fetch_whole_for_part(key);
-        }
-        let peers = peers::among(&hosts, self.host);
-        if let Some(Waiting::Part { pull: Some((pull, sources)), .. }) = self.calls.waiting(key) {
-            if *sources != hosts {
-                *sources = hosts;
-                pull.set_sources(peers);
-            }
-            return;
-        }
-        let mut pull = self.copies.pull_part(value, part.clone(), peers.clone());
-        if let (None, Some(Waiting::Part { reading, patience, .. })) =
-            (&pull, self.calls.waiting(key))
-            && reading.take_if(|reading| reading.quiet_for(self.now) > *patience).is_some()
-        {
-            pull = self.copies.pull_part(value, part, peers);
-        }
-        if let Some(pull) = pull {
-            self.calls.set_pull(key, pull, hosts);
-        }
-    }
-
-    /// Answers a fetch with part of a blob.
-    fn lend(&mut self, key: CallKey, blob: Arc<Blob>, Range { start, end }: Range<u64>) {
-        if let Some(pin) = self.workers.lend(key.0, blob, start, end - start) {
-            self.answer(key, Ok(Outcome::Pinned(pin)));
-        }
     }
 
     fn view_revision(&self) -> u64 {

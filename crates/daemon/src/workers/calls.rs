@@ -2,34 +2,30 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::replace,
     sync::Arc,
-    time::Duration,
 };
 
 use moorings_ipc::Call;
 use moorings_protocol::{
-    CallId, Handle, NodeId, Settings, Slab, Time, ValueId, WorkerId,
+    CallId, NodeId, Settings, Time, WorkerId,
     calls::{
+        fetch::Fetch,
         progress::Progress,
-        put_calls::{BACKUP_WAIT, PutCalls, ROOM_WAIT},
+        put_calls::{BACKUP_WAIT, PutCalls},
     },
     published::ChangeId,
     table::ReadId,
 };
 use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use crate::{
-    store::reading::Reading,
-    workers::{
-        names::LOG_WAIT,
-        put_calls::{Bytes, UseOfRoom},
-    },
+use crate::workers::{
+    fetch_calls::Bringing,
+    names::LOG_WAIT,
+    put_calls::{Bytes, UseOfRoom},
 };
-
-/// Of a disk or a keeper, when a fetch has room for the bytes of only one.
-const FIRST_TURN: Duration = Duration::from_secs(1);
 
 pub use moorings_protocol::calls::CallKey;
 
@@ -85,24 +81,7 @@ pub enum Waiting {
     Body(Arc<Blob>),
     /// For its worker's messages to be safe.
     Mail,
-    /// The protocol is bringing the whole value, of which the caller may want only a part.
-    Fetching {
-        handle: Handle,
-        part: Option<Slab>,
-    },
-    /// The node is bringing a part by itself, or all of a spilled copy. `pull` and `reading` are
-    /// absent while there is no room.
-    Part {
-        handle: Handle,
-        part: Slab,
-        pull: Option<(Pull, Vec<NodeId>)>,
-        /// The sources that have said that they don't have the value.
-        lacking: BTreeSet<NodeId>,
-        reading: Option<Arc<Reading>>,
-        /// How long either may be quiet while it keeps the other from room. It doubles with each
-        /// round, so that a slow one gets to finish.
-        patience: Duration,
-    },
+    Fetch(Fetch, Bringing),
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
     Peers(Option<Call>),
 }
@@ -136,11 +115,6 @@ impl Waiting {
             None
         }
     }
-
-    pub fn part(handle: Handle, part: Slab) -> Self {
-        let (pull, lacking, reading) = Default::default();
-        Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN }
-    }
 }
 
 struct OpenCall {
@@ -148,8 +122,6 @@ struct OpenCall {
     began: Time,
     /// As of the last look. Progress may have put it off since.
     deadline: Time,
-    /// Since when this host has had no room for what a fetch wants, and how many bytes that is.
-    no_room: Option<(Time, u64)>,
 }
 
 pub struct Calls {
@@ -221,7 +193,7 @@ impl Calls {
         }
         let deadline = self.deadline_of(&waiting, now);
         self.asleep.extend(waiting.sleeps().then_some((deadline, key)));
-        let call = OpenCall { waiting, began: now, deadline, no_room: None };
+        let call = OpenCall { waiting, began: now, deadline };
         self.by_worker.entry(worker).or_default().insert(id, call);
         self.count += 1;
     }
@@ -233,9 +205,7 @@ impl Calls {
                 began + LOG_WAIT
             }
             Waiting::Backup { .. } => began + BACKUP_WAIT,
-            Waiting::Part { .. } | Waiting::Fetching { .. } | Waiting::Body(_) => {
-                self.progress.deadline_for_bytes(began)
-            }
+            Waiting::Fetch(..) | Waiting::Body(_) => self.progress.deadline_for_bytes(began),
             Waiting::Peers(Some(_)) | Waiting::View { .. } | Waiting::Change { .. } => {
                 self.progress.deadline_for_keepers(began)
             }
@@ -250,7 +220,7 @@ impl Calls {
         let call = self.by_worker.get(&worker)?.get(&id)?;
         let deadline = self.deadline_of(&call.waiting, call.began);
         let call = self.by_worker.get_mut(&worker)?.get_mut(&id)?;
-        let old = std::mem::replace(&mut call.deadline, deadline);
+        let old = replace(&mut call.deadline, deadline);
         if old != deadline && self.asleep.remove(&(old, key)) {
             self.asleep.insert((deadline, key));
         }
@@ -273,38 +243,13 @@ impl Calls {
         }
     }
 
-    /// Does that for each fetch that has had bytes. These are the whole values that have.
-    pub fn note_fetches(&mut self, pulled: &FxHashSet<ValueId>, now: Time) {
-        if self.count == self.asleep.len() {
-            return;
-        }
-        for call in self.by_worker.values().flat_map(FxHashMap::values) {
-            let has_moved = match &call.waiting {
-                Waiting::Fetching { handle, .. } => pulled.contains(&handle.value),
-                Waiting::Part { pull, reading, .. } => {
-                    pull.as_ref().is_some_and(|(pull, _)| pull.take_advance())
-                        || reading.as_ref().is_some_and(|reading| reading.take_advance())
-                }
-                _ => false,
-            };
-            if has_moved {
-                self.progress.note(call.began, now);
-            }
-        }
-    }
-
-    /// Notes how many bytes a fetch has no room for, if any. Says whether it has waited long enough.
-    pub fn note_no_room(&mut self, (worker, id): CallKey, len: Option<u64>, now: Time) -> bool {
-        let call = self.by_worker.get_mut(&worker).and_then(|calls| calls.get_mut(&id));
-        call.is_some_and(|call| {
-            let since = call.no_room.map_or(now, |(since, _)| since);
-            call.no_room = len.map(|len| (since, len));
-            len.is_some() && since + ROOM_WAIT <= now
-        })
-    }
-
-    pub fn lacked_room(&self, (worker, id): CallKey) -> Option<u64> {
-        Some(self.by_worker.get(&worker)?.get(&id)?.no_room?.1)
+    pub fn fetch(
+        &mut self,
+        (worker, id): CallKey,
+    ) -> Option<(&mut Fetch, &mut Bringing, &mut Progress)> {
+        let call = self.by_worker.get_mut(&worker)?.get_mut(&id)?;
+        let Waiting::Fetch(fetch, own) = &mut call.waiting else { return None };
+        Some((fetch, own, &mut self.progress))
     }
 
     pub fn close(&mut self, key @ (worker, id): CallKey) -> Option<Waiting> {
@@ -327,32 +272,17 @@ impl Calls {
         *self = Self::new(&self.settings);
     }
 
-    /// Gives a call that waits for a part its pull.
-    pub fn set_pull(&mut self, key: CallKey, started: Pull, sources: Vec<NodeId>) {
-        let id = started.id();
-        if let Some(Waiting::Part { pull, .. }) = self.waiting(key) {
-            *pull = Some((started, sources));
-            self.pulls.insert(id, key);
-        }
-    }
-
-    pub fn end_pull(&mut self, key: CallKey) {
-        if let Some(Waiting::Part { pull, .. }) = self.waiting(key)
-            && let Some((pull, _)) = pull.take()
+    /// Gives a fetch the pull of its own part, with the sources, or stops that.
+    pub fn set_pull(&mut self, key: CallKey, pull: Option<(Pull, Vec<NodeId>)>) {
+        self.pulls.extend(pull.as_ref().map(|(pull, _)| (pull.id(), key)));
+        if let Some((old, _)) = self.fetch(key).and_then(|(_, own, _)| replace(&mut own.pull, pull))
         {
-            self.pulls.remove(&pull.id());
+            self.pulls.remove(&old.id());
         }
     }
 
     pub fn caller_of(&self, pull: PullId) -> Option<CallKey> {
         self.pulls.get(&pull).copied()
-    }
-
-    pub fn note_lacking(&mut self, pull: PullId, source: NodeId) {
-        let waiting = self.caller_of(pull).and_then(|key| self.waiting(key));
-        if let Some(Waiting::Part { lacking, .. }) = waiting {
-            lacking.insert(source);
-        }
     }
 
     /// Every call that is awake or due, the soonest due first, so that those that have waited longest get
@@ -375,9 +305,7 @@ impl Calls {
     pub fn arriving_bytes(&self) -> u64 {
         let calls = self.by_worker.values().flat_map(|calls| calls.values());
         let room_of = |call: &OpenCall| match &call.waiting {
-            Waiting::Part { part, pull, reading, .. } if pull.is_some() || reading.is_some() => {
-                part.packed_bytes()
-            }
+            Waiting::Fetch(fetch, own) if own.has_room() => fetch.room_bytes(),
             _ => 0,
         };
         calls.map(room_of).sum()
@@ -422,7 +350,9 @@ impl Calls {
         }
         match &call.waiting {
             Waiting::Change { change, .. } => _ = self.for_change.remove(change),
-            Waiting::Part { pull: Some((pull, _)), .. } => _ = self.pulls.remove(&pull.id()),
+            Waiting::Fetch(_, Bringing { pull: Some((pull, _)), .. }) => {
+                _ = self.pulls.remove(&pull.id())
+            }
             _ => {}
         }
     }

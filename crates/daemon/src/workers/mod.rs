@@ -2,6 +2,7 @@
 
 pub mod call_handler;
 pub mod calls;
+mod fetch_calls;
 pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;

@@ -10,11 +10,7 @@ use std::{
 
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
-use moorings_protocol::{
-    NodeId, ValueId, View,
-    leaving::{Leaving, Next},
-    table::FromLog,
-};
+use moorings_protocol::{CallId, Change, NodeId, SentMail, ValueId, View, table::FromLog};
 
 use crate::{
     admin::{salvage::Kept, survey::Question},
@@ -55,12 +51,20 @@ pub enum Input {
     },
     /// For each of these members, what `Host::sound_out` says.
     SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
-    /// Takes a drain's next step, or first undoes it. It comes back with the hosts that are out of reach.
-    Drain(Box<Leaving>, bool, mpsc::Sender<(Box<Leaving>, Option<Next>, Vec<String>)>),
+    /// For a drain.
+    UnreachableTargets(mpsc::Sender<Vec<String>>),
+    SentPuts(mpsc::Sender<BTreeSet<(u32, CallId)>>),
+    /// It leaves out what waits for those.
+    SentMail(mpsc::Sender<SentMail>),
+    /// Zero once that has arrived, and until then how much mail there is in all.
+    Undelivered(SentMail, mpsc::Sender<usize>),
     /// Gets no reply unless the node is frozen.
     Frozen(mpsc::Sender<Kept>),
     /// These of its last copies are on a disk.
     Salvaged(BTreeSet<ValueId>),
+    Order(Change),
+    /// The command that gave this order has ended.
+    Withdraw(Change),
     /// A drain that began in this view has been undone.
     TakePlacesBack(Arc<View>),
     /// See [`Stopper::stop`].

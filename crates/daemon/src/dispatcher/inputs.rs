@@ -66,13 +66,17 @@ impl Dispatcher {
             Input::SoundOut(nodes, reply) => {
                 _ = reply.send(nodes.into_iter().map(|node| self.host.sound_out(node)).collect());
             }
-            Input::Drain(mut drain, is_to_undo, reply) => {
-                // It waits for the puts that they have sent so far.
+            Input::UnreachableTargets(reply) => {
+                _ = reply.send(operations::unreachable_targets(&self.host, &self.transport));
+            }
+            Input::SentPuts(reply) => {
                 self.serve_workers();
-                is_to_undo.then(|| drain.undo(&mut self.host));
-                let unreachable = operations::unreachable_targets(&self.host, &self.transport);
-                let next = drain.advance(&mut self.host, unreachable.len(), self.now);
-                _ = reply.send((drain, next, unreachable));
+                _ = reply.send(self.host.node().map(Node::sent_puts).unwrap_or_default());
+            }
+            Input::SentMail(reply) => _ = reply.send(self.host.sent_mail()),
+            Input::Undelivered(mail, reply) => {
+                let has_delivered = self.host.has_delivered(&mail);
+                _ = reply.send(if has_delivered { 0 } else { self.host.undelivered_mail().max(1) });
             }
             Input::Frozen(reply) => {
                 Kept::by(&self.host).into_iter().for_each(|it| _ = reply.send(it))
@@ -82,6 +86,8 @@ impl Dispatcher {
                     self.host.note_salvaged();
                 }
             }
+            Input::Order(change) => self.host.order(change),
+            Input::Withdraw(change) => self.host.withdraw(&change),
             Input::TakePlacesBack(before) => {
                 self.host.node_mut().into_iter().for_each(|node| node.take_places_back(&before))
             }

@@ -25,7 +25,7 @@ use std::{
 
 use mio::Events;
 use moorings_protocol::{
-    Host, Node, NodeId, Time, View, WorkerId, admission::Eviction, leaving::Leaving, table::ReadId,
+    Host, Node, NodeId, Time, View, WorkerId, admission::Eviction, table::ReadId,
 };
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
@@ -99,8 +99,7 @@ pub struct Dispatcher {
     ready: VecDeque<WorkerId>,
     is_outnumbered: bool,
     start: start::Start,
-    /// A stop, and when to say what it waits for.
-    handover: Option<(Leaving, Option<Time>)>,
+    handover: Option<stop::Handover>,
     /// When it gave up its vote, and how long it may wait for another to take that.
     resignation: (Time, Duration),
     /// A node that is stopping leaves once it has given up its vote, or else then.

@@ -1,9 +1,9 @@
 //! From the order to stop to the last turn. A node ends its workers, hands over its last copies and mail, gives up its
 //! vote and says goodbye, in that order: until the copies are safe it must keep the log going, and let hosts join.
 
-use std::{io, time::Duration};
+use std::{io, mem::replace, time::Duration};
 
-use moorings_protocol::leaving::{Leaving, Left, Next};
+use moorings_protocol::{LastCopies, Time};
 use tracing::warn;
 
 use super::Dispatcher;
@@ -11,7 +11,35 @@ use crate::control::RESIGN_WITHIN;
 
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
+/// How much longer it waits for a copy that began in time but has got no further than an earlier one.
+const FINISH_COPY_WITHIN: Duration = Duration::from_secs(600);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub(super) struct Handover {
+    /// It fails once it has not advanced for this long.
+    patience: Duration,
+    advanced_at: Time,
+    /// A copy is in time if it begins within `patience` of this: the last advance, or fault that broke one off.
+    tries_from: Time,
+    explain_at: Option<Time>,
+    mail: usize,
+}
+
+impl Handover {
+    /// Takes what is left to hand over, and says whether to go on waiting for it.
+    fn may_wait(&mut self, now: Time, copies: LastCopies, mail: usize) -> bool {
+        if mail < replace(&mut self.mail, mail) || copies.has_advanced {
+            (self.advanced_at, self.tries_from) = (now, now);
+        } else if copies.is_interrupted {
+            self.tries_from = now;
+        }
+        let is_under_way =
+            copies.copying_since.is_some_and(|at| at <= self.tries_from + self.patience);
+        let extra = if is_under_way { FINISH_COPY_WITHIN } else { Duration::ZERO };
+        !self.patience.is_zero() && now < self.advanced_at + self.patience + extra
+    }
+}
 
 impl Dispatcher {
     pub(super) fn is_stopping(&self) -> bool {
@@ -26,43 +54,53 @@ impl Dispatcher {
     }
 
     pub(super) fn begin_to_stop(&mut self, patience: Duration) {
-        if let Some((stop, _)) = &mut self.handover {
-            stop.hurry(patience, self.now);
+        if let Some(handover) = &mut self.handover {
+            if patience < handover.patience {
+                (handover.patience, handover.advanced_at) = (patience, self.now);
+            }
         } else if self.is_stopping() {
             self.resignation.1 = self.resignation.1.min(patience);
             self.on_log_changed();
         } else if patience.is_zero() {
             self.resign(patience);
         } else {
-            self.handover =
-                Some((Leaving::stop(patience, self.now), Some(self.now + EXPLAIN_AFTER)));
+            let explain_at = Some(self.now + EXPLAIN_AFTER);
+            self.handover = Some(Handover {
+                patience,
+                advanced_at: self.now,
+                tries_from: self.now,
+                explain_at,
+                mail: 0,
+            });
         }
         // Even a node that goes at once must be nobody's heir.
         _ = self.host.hand_over();
     }
 
     pub(super) fn hand_over(&mut self) {
-        let Some((stop, explain_at)) = &mut self.handover else { return };
-        let (patience, next) = (stop.patience, stop.advance(&mut self.host, 0, self.now));
-        let left = match next {
-            Some(Next::Wait(Left::Values(values)) | Next::Stalled(Left::Values(values))) => {
-                format!("what may be the last copies of up to {values} values")
-            }
-            Some(Next::Done) => return self.resign(patience),
-            _ => "messages that have yet to reach their hosts".into(),
+        let Some(handover) = &mut self.handover else { return };
+        let patience = handover.patience;
+        let copies = self.host.hand_over().err().unwrap_or_default();
+        let mail = self.host.undelivered_mail();
+        let left = match (copies.values, mail) {
+            (0, 0) => return self.resign(patience),
+            (0, _) => "messages that have yet to reach their hosts".into(),
+            (values, _) => format!("what may be the last copies of up to {values} values"),
         };
+        let may_wait = handover.may_wait(self.now, copies, mail);
         let standing = self.log.standing();
-        if matches!(next, Some(Next::Stalled(_))) || standing.has_halted() {
+        if !may_wait || standing.has_halted() {
             let why = standing.trouble();
             self.failure = Some(io::Error::other(format!(
                 "this node has stopped with {left}: {}",
                 why.as_deref().unwrap_or("no host that stays, answers and has room took them")
             )));
             self.resign(Duration::ZERO);
-        } else if explain_at.take_if(|at| *at <= self.now).is_some() {
+        } else if handover.explain_at.take_if(|at| *at <= self.now).is_some() {
             warn!(
                 "this node still has {left}. It stops once other hosts have them, or after \
-                 {patience:?} with no progress; to stop a whole cluster at once, send SIGQUIT (Ctrl-\\)"
+                 {:?} with no progress; to stop a whole cluster at once, send SIGQUIT (Ctrl-\\)",
+                handover.patience
             );
         }
     }

@@ -5,6 +5,7 @@ pub mod choosing;
 pub(crate) mod companions;
 pub mod copies;
 pub mod group_set;
+pub mod handover;
 pub mod openings;
 pub mod readiness;
 pub mod reopening;

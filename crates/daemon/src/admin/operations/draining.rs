@@ -3,10 +3,7 @@
 use std::{collections::BTreeMap, sync::Mutex, thread, time::Duration};
 
 use moorings_ipc::{Failure, FailureKind};
-use moorings_protocol::{
-    Host, NodeId, View,
-    leaving::{Leaving, Left, Next, WITHOUT_TARGETS_FOR, targets},
-};
+use moorings_protocol::{Change, Host, NodeId, View};
 use moorings_shm::awake_time;
 use moorings_transport::Transport;
 
@@ -21,6 +18,10 @@ use crate::{
     store::spare_room::{SpareRoom, irreplaceable},
 };
 
+/// Longer than a silent host stays a member by default, so that only a lasting wall ends a drain.
+const WITHOUT_TARGETS_FOR: Duration = Duration::from_secs(45);
+/// Mail and copies may stand still for `expel_after` and this, by when a silent host holds up neither.
+const BEYOND_EXPULSION: Duration = Duration::from_secs(10);
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
 const MOST_NAMED: usize = 3;
 
@@ -46,6 +47,10 @@ pub fn unreachable_targets(host: &Host, transport: &Transport) -> Vec<String> {
     targets(view, node.id()).filter_map(cause).collect()
 }
 
+fn targets(view: &View, me: NodeId) -> impl Iterator<Item = NodeId> {
+    view.members.keys().copied().filter(move |node| *node != me && view.is_staying(*node))
+}
+
 impl Cluster<'_> {
     /// One at a time, since one that is refused takes back the mark that another would rely on.
     pub(super) fn drain(&mut self, commander: &Commander) -> Result<()> {
@@ -55,61 +60,74 @@ impl Cluster<'_> {
                 "an arbiter keeps no values; it gives up its vote when it is stopped",
             ));
         }
-        let mut turn = Some(TURN.lock().expect("a panic ends the node"));
+        let turn = TURN.lock().expect("a panic ends the node");
         self.view = self.view_now()?;
-        let mut drain = Box::new(Leaving::drain(self.me, &self.view, awake_time()));
-        let (mut failure, mut has_begun) = (None::<Failure>, false);
-        loop {
-            let answer = self.inbox.ask(|reply| Input::Drain(drain, failure.is_some(), reply));
-            let Some((back, Some(next), unreachable)) = answer else { return Err(not_a_member()) };
-            drain = back;
-            match (next, &failure) {
-                (Next::Done, _) => return Ok(()),
-                (Next::Moved, _) => {
-                    (turn, failure) = (None, None);
-                    self.give_up_vote();
-                }
-                (Next::Undone, Some(failure)) => {
-                    // What has moved would leave the others full, and this host's puts with no backup.
-                    if failure.kind == FailureKind::StoreFull
-                        || has_begun && self.would_not_fit(|_, _| true).unwrap_or(false)
-                    {
-                        self.inbox.send(Input::TakePlacesBack(self.view.clone()));
-                    }
-                    return Err(failure.clone());
-                }
-                (_, Some(_)) => {}
-                (_, None) => {
-                    has_begun |= next == Next::Wait(Left::Groups);
-                    let verdict = commander
-                        .check_waits()
-                        .and_then(|()| self.judge(next, turn.is_none(), &unreachable));
-                    failure =
-                        if turn.is_some() { verdict.err() } else { verdict.map(|()| None)? };
-                }
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
+        self.give_up_groups(commander)?;
+        drop(turn);
+        self.give_up_vote();
+        self.await_deliveries(commander, "the copies have moved, but the drain has not finished")
     }
 
-    fn judge(&self, next: Next, has_moved: bool, unreachable: &[String]) -> Result<()> {
-        let Next::Stalled(left) = next else { return Ok(()) };
-        match left {
-            Left::Mail | Left::Values(_) => Err(mail_is_stuck(has_moved)),
-            Left::Targets => Err(out_of_reach(unreachable)),
-            Left::Hosts => Err(refused(format!(
-                "draining needs {} other hosts to take the copies; add one",
-                self.view.copies
-            ))),
-            Left::Groups => {
-                thread::sleep(SURVEY_EVERY);
-                // One that has begun waits, since only a leader can finish or undo it.
-                if self.view_now()?.is_staying(self.me) && !self.log.standing().has_leader() {
-                    return Err(no_leader());
+    fn give_up_groups(&self, commander: &Commander) -> Result<()> {
+        let (me, needed) = (self.me, self.view.copies);
+        let is_drained = |view: &View| view.groups.values().all(|group| !group.names(me));
+        let mut had_targets_at = awake_time();
+        let mut is_done = |view: &View| {
+            let Some(spare) = targets(view, me).count().checked_sub(needed) else {
+                let message =
+                    format!("draining needs {needed} other hosts to take the copies; add one");
+                return Err(refused(message));
+            };
+            if !view.is_staying(me) && is_drained(view) {
+                return Ok(true);
+            }
+            let unreachable = self.inbox.ask(Input::UnreachableTargets).unwrap_or_default();
+            if unreachable.len() <= spare {
+                had_targets_at = awake_time();
+            } else if had_targets_at + WITHOUT_TARGETS_FOR <= awake_time() {
+                return Err(out_of_reach(&unreachable));
+            }
+            Ok(false)
+        };
+        let mut has_begun = false;
+        let outcome = is_done(&self.view).and_then(|_| {
+            // A put fails once its group has moved, and a drain that has moved them all can't be undone.
+            self.await_deliveries(commander, "the drain has not begun")?;
+            self.inbox.send(Input::Order(Change::Drain(me)));
+            has_begun = true;
+            let mut progress = Progress::new(&self.view);
+            self.wait_until(|view| {
+                commander.check_waits()?;
+                if progress.has_stalled(view.groups.values().filter(|it| it.names(me)).count()) {
+                    thread::sleep(SURVEY_EVERY);
+                    // One that has begun waits, since only a leader can finish or undo it.
+                    if view.is_staying(me) && !self.log.standing().has_leader() {
+                        return Err(no_leader());
+                    }
+                    if self.lacks_room()? {
+                        return Err(no_room());
+                    }
                 }
-                if self.lacks_room()? { Err(no_room()) } else { Ok(()) }
+                is_done(view)
+            })
+        });
+        if outcome.is_err() {
+            // Otherwise the host would take no more puts. That holds even if the drain has yet to land.
+            self.inbox.send(Input::Withdraw(Change::Drain(me)));
+            self.inbox.send(Input::Order(Change::Undrain(me)));
+            self.wait_until(|view| Ok(view.is_staying(me) || is_drained(view)))?;
+            // If not, it has finished after all.
+            if self.view_now()?.is_staying(me) {
+                // What has moved would leave the others full, and this host's puts with no backup.
+                let lacked_room =
+                    outcome.as_ref().is_err_and(|it| it.kind == FailureKind::StoreFull);
+                if lacked_room || has_begun && self.would_not_fit(|_, _| true).unwrap_or(false) {
+                    self.inbox.send(Input::TakePlacesBack(self.view.clone()));
+                }
+                return outcome;
             }
         }
+        Ok(())
     }
 
     fn give_up_vote(&self) {
@@ -138,18 +156,54 @@ impl Cluster<'_> {
         let (room, view) = (surveyed.take_spare_room(), &cluster.view);
         Ok(is_settled(view, &room) && irreplaceable(view, &room, &[]).contains(&self.me))
     }
+
+    /// Waits for the mail that has been sent so far. This host may have the only bytes of it.
+    fn await_deliveries(&self, commander: &Commander, if_not: &str) -> Result<()> {
+        let sent_puts = || self.inbox.ask(Input::SentPuts).unwrap_or_default();
+        // Each has a time limit of its own.
+        let awaited = sent_puts();
+        self.wait_until(|_| commander.check_waits().map(|()| awaited.is_disjoint(&sent_puts())))?;
+        let sent = self.inbox.ask(Input::SentMail).ok_or_else(not_a_member)?;
+        let mut progress = Progress::new(&self.view);
+        self.wait_until(|_| {
+            commander.check_waits()?;
+            let left = self.inbox.ask(|reply| Input::Undelivered(sent.clone(), reply));
+            // An expulsion also leaves nothing to deliver.
+            self.view_now()?;
+            if !progress.has_stalled(left.unwrap_or(usize::MAX)) {
+                return Ok(left == Some(0));
+            }
+            let message = format!(
+                "{if_not}: messages that this host keeps are not reaching their receivers' hosts; \
+                 look for silent hosts with `moorings status`, and drain it again"
+            );
+            Err(Failure::new(FailureKind::Unavailable, message))
+        })
+    }
 }
 
-fn mail_is_stuck(has_moved: bool) -> Failure {
-    let state = match has_moved {
-        true => "the copies have moved, but the drain has not finished",
-        false => "the drain has not begun",
-    };
-    let message = format!(
-        "{state}: messages that this host keeps are not reaching their receivers' hosts; \
-         look for silent hosts with `moorings status`, and drain it again"
-    );
-    Failure::new(FailureKind::Unavailable, message)
+/// Of something that should fall to zero.
+struct Progress {
+    patience: Duration,
+    least: usize,
+    since: Duration,
+}
+
+impl Progress {
+    fn new(view: &View) -> Self {
+        Self {
+            patience: view.expel_after + BEYOND_EXPULSION,
+            least: usize::MAX,
+            since: awake_time(),
+        }
+    }
+
+    fn has_stalled(&mut self, left: usize) -> bool {
+        if left < self.least {
+            (self.least, self.since) = (left, awake_time());
+        }
+        self.since + self.patience <= awake_time()
+    }
 }
 
 fn no_room() -> Failure {

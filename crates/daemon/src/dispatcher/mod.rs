@@ -25,7 +25,7 @@ use std::{
 
 use mio::Events;
 use moorings_protocol::{
-    Host, Node, NodeId, Time, View, WorkerId, admission::Eviction, table::ReadId,
+    Host, Node, NodeId, Time, View, WorkerId, admission::Eviction, leaving::Patience, table::ReadId,
 };
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
@@ -99,7 +99,8 @@ pub struct Dispatcher {
     ready: VecDeque<WorkerId>,
     is_outnumbered: bool,
     start: start::Start,
-    handover: Option<stop::Handover>,
+    /// Of a stop, with when to say what it waits for.
+    handover: Option<(Patience, Option<Time>)>,
     /// When it gave up its vote, and how long it may wait for another to take that.
     resignation: (Time, Duration),
     /// A node that is stopping leaves once it has given up its vote, or else then.

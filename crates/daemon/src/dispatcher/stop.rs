@@ -1,9 +1,9 @@
 //! From the order to stop to the last turn. A node ends its workers, hands over its last copies and mail, gives up its
 //! vote and says goodbye, in that order: until the copies are safe it must keep the log going, and let hosts join.
 
-use std::{io, mem::replace, time::Duration};
+use std::{io, time::Duration};
 
-use moorings_protocol::{LastCopies, Time};
+use moorings_protocol::leaving::Patience;
 use tracing::warn;
 
 use super::Dispatcher;
@@ -11,35 +11,7 @@ use crate::control::RESIGN_WITHIN;
 
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
-/// How much longer it waits for a copy that began in time but has got no further than an earlier one.
-const FINISH_COPY_WITHIN: Duration = Duration::from_secs(600);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy)]
-pub(super) struct Handover {
-    /// It fails once it has not advanced for this long.
-    patience: Duration,
-    advanced_at: Time,
-    /// A copy is in time if it begins within `patience` of this: the last advance, or fault that broke one off.
-    tries_from: Time,
-    explain_at: Option<Time>,
-    mail: usize,
-}
-
-impl Handover {
-    /// Takes what is left to hand over, and says whether to go on waiting for it.
-    fn may_wait(&mut self, now: Time, copies: LastCopies, mail: usize) -> bool {
-        if mail < replace(&mut self.mail, mail) || copies.has_advanced {
-            (self.advanced_at, self.tries_from) = (now, now);
-        } else if copies.is_interrupted {
-            self.tries_from = now;
-        }
-        let is_under_way =
-            copies.copying_since.is_some_and(|at| at <= self.tries_from + self.patience);
-        let extra = if is_under_way { FINISH_COPY_WITHIN } else { Duration::ZERO };
-        !self.patience.is_zero() && now < self.advanced_at + self.patience + extra
-    }
-}
 
 impl Dispatcher {
     pub(super) fn is_stopping(&self) -> bool {
@@ -54,32 +26,24 @@ impl Dispatcher {
     }
 
     pub(super) fn begin_to_stop(&mut self, patience: Duration) {
-        if let Some(handover) = &mut self.handover {
-            if patience < handover.patience {
-                (handover.patience, handover.advanced_at) = (patience, self.now);
-            }
+        if let Some((handover, _)) = &mut self.handover {
+            handover.shorten(patience, self.now);
         } else if self.is_stopping() {
             self.resignation.1 = self.resignation.1.min(patience);
             self.on_log_changed();
         } else if patience.is_zero() {
             self.resign(patience);
         } else {
-            let explain_at = Some(self.now + EXPLAIN_AFTER);
-            self.handover = Some(Handover {
-                patience,
-                advanced_at: self.now,
-                tries_from: self.now,
-                explain_at,
-                mail: 0,
-            });
+            self.handover =
+                Some((Patience::new(patience, self.now), Some(self.now + EXPLAIN_AFTER)));
         }
         // Even a node that goes at once must be nobody's heir.
         _ = self.host.hand_over();
     }
 
     pub(super) fn hand_over(&mut self) {
-        let Some(handover) = &mut self.handover else { return };
-        let patience = handover.patience;
+        let Some((handover, explain_at)) = &mut self.handover else { return };
+        let patience = handover.limit;
         let copies = self.host.hand_over().err().unwrap_or_default();
         let mail = self.host.undelivered_mail();
         let left = match (copies.values, mail) {
@@ -96,11 +60,10 @@ impl Dispatcher {
                 why.as_deref().unwrap_or("no host that stays, answers and has room took them")
             )));
             self.resign(Duration::ZERO);
-        } else if handover.explain_at.take_if(|at| *at <= self.now).is_some() {
+        } else if explain_at.take_if(|at| *at <= self.now).is_some() {
             warn!(
                 "this node still has {left}. It stops once other hosts have them, or after \
-                 {:?} with no progress; to stop a whole cluster at once, send SIGQUIT (Ctrl-\\)",
-                handover.patience
+                 {patience:?} with no progress; to stop a whole cluster at once, send SIGQUIT (Ctrl-\\)"
             );
         }
     }

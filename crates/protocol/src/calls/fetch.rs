@@ -86,17 +86,17 @@ impl Fetch {
         arriving: u64,
         now: Time,
     ) -> bool {
-        // A shared pull may begin, or begin again, after the call.
-        self.began = self.began.max(admission.wanted_since(self.handle.value).unwrap_or_default());
+        let (value, mut is_refused) = (self.handle.value, !has_own_room);
+        if self.own_part().is_none() {
+            // The pull may begin, or begin again, after the call.
+            self.began = self.began.max(admission.wanted_since(value).unwrap_or_default());
+            is_refused = matches!(admission.state_of(value), Some(State::Waiting(_)));
+        }
         let is_overdue = progress.deadline_for_bytes(self.began) <= now;
         // It only gives way for a moment, whether or not there is room.
-        if admission.is_paused(self.handle.value, now) {
+        if admission.is_paused(value, now) {
             return is_overdue;
         }
-        let is_refused = match self.own_part() {
-            None => matches!(admission.state_of(self.handle.value), Some(State::Waiting(_))),
-            Some(_) => !has_own_room,
-        };
         let len = self.room_bytes();
         self.no_room_since =
             self.no_room_since.or(Some(now)).filter(|_| is_refused && len > arriving);

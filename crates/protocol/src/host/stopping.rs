@@ -1,4 +1,4 @@
-//! A host whose process is about to end. [`crate::placement::handover`] has the rules.
+//! A host whose process is about to end. [`crate::leaving::handover`] has the rules.
 
 use super::Host;
 use crate::{Change, LastCopies};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Bytes, Keeper, Replica, Role};
-use crate::{GroupId, NodeId, Shortage, context::Context, placement::handover::Charge};
+use crate::{GroupId, NodeId, Shortage, context::Context, leaving::handover::Charge};
 
 impl Replica {
     pub(super) fn is_heir(&self, cx: &Context, id: GroupId) -> bool {

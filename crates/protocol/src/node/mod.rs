@@ -33,13 +33,13 @@ use crate::{
     calls::puts::Puts,
     context::{CallKey, Context, Signal},
     keeping::Keeper,
+    leaving::handover::Handover,
     listing::holder::{HoldKind, Holdings},
     listing::tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
     mail::{Mail, deputy::Deputy, pledges::Pledges},
     placement::barrier::Gathering,
     placement::companions::Companions,
     placement::copies::Copies,
-    placement::handover::Handover,
     placement::readiness::Readiness,
 };
 

@@ -5,7 +5,6 @@ pub mod choosing;
 pub(crate) mod companions;
 pub mod copies;
 pub mod group_set;
-pub mod handover;
 pub mod openings;
 pub mod readiness;
 pub mod reopening;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Mutex, thread, time::Duration};
 
 use moorings_ipc::{Failure, FailureKind};
-use moorings_protocol::{Change, Host, NodeId, View};
+use moorings_protocol::{Change, Host, NodeId, View, leaving::Patience};
 use moorings_shm::awake_time;
 use moorings_transport::Transport;
 
@@ -95,10 +95,13 @@ impl Cluster<'_> {
             self.await_deliveries(commander, "the drain has not begun")?;
             self.inbox.send(Input::Order(Change::Drain(me)));
             has_begun = true;
-            let mut progress = Progress::new(&self.view);
+            let mut patience = self.patience();
             self.wait_until(|view| {
                 commander.check_waits()?;
-                if progress.has_stalled(view.groups.values().filter(|it| it.names(me)).count()) {
+                if patience.has_stalled(
+                    awake_time(),
+                    view.groups.values().filter(|it| it.names(me)).count(),
+                ) {
                     thread::sleep(SURVEY_EVERY);
                     // One that has begun waits, since only a leader can finish or undo it.
                     if view.is_staying(me) && !self.log.standing().has_leader() {
@@ -128,6 +131,10 @@ impl Cluster<'_> {
             }
         }
         Ok(())
+    }
+
+    fn patience(&self) -> Patience {
+        Patience::new(self.view.expel_after + BEYOND_EXPULSION, awake_time())
     }
 
     fn give_up_vote(&self) {
@@ -164,13 +171,13 @@ impl Cluster<'_> {
         let awaited = sent_puts();
         self.wait_until(|_| commander.check_waits().map(|()| awaited.is_disjoint(&sent_puts())))?;
         let sent = self.inbox.ask(Input::SentMail).ok_or_else(not_a_member)?;
-        let mut progress = Progress::new(&self.view);
+        let mut patience = self.patience();
         self.wait_until(|_| {
             commander.check_waits()?;
             let left = self.inbox.ask(|reply| Input::Undelivered(sent.clone(), reply));
             // An expulsion also leaves nothing to deliver.
             self.view_now()?;
-            if !progress.has_stalled(left.unwrap_or(usize::MAX)) {
+            if !patience.has_stalled(awake_time(), left.unwrap_or(usize::MAX)) {
                 return Ok(left == Some(0));
             }
             let message = format!(
@@ -179,30 +186,6 @@ impl Cluster<'_> {
             );
             Err(Failure::new(FailureKind::Unavailable, message))
         })
-    }
-}
-
-/// Of something that should fall to zero.
-struct Progress {
-    patience: Duration,
-    least: usize,
-    since: Duration,
-}
-
-impl Progress {
-    fn new(view: &View) -> Self {
-        Self {
-            patience: view.expel_after + BEYOND_EXPULSION,
-            least: usize::MAX,
-            since: awake_time(),
-        }
-    }
-
-    fn has_stalled(&mut self, left: usize) -> bool {
-        if left < self.least {
-            (self.least, self.since) = (left, awake_time());
-        }
-        self.since + self.patience <= awake_time()
     }
 }
 

@@ -95,6 +95,12 @@ impl Rooms {
         self.admission.forget_all();
     }
 
+    /// The room that fetches have taken for bytes which are still to come.
+    pub fn fetching_bytes(&self) -> u64 {
+        let pulled = self.arriving.keys().filter_map(|value| self.admission.wanted(*value));
+        pulled.filter(|(purpose, _)| *purpose == Purpose::Fetch).map(|(_, size)| size).sum()
+    }
+
     pub fn check_empty(&self, node: NodeId) -> Verdict {
         let used =
             self.admission.space().budget().used() - self.arrays.as_ref().map_or(0, Counted::bytes);

@@ -176,6 +176,7 @@ impl Cluster {
     pub(super) fn note_bytes(&mut self, Request { machine, value, .. }: Request) {
         let now = self.now;
         self.process(machine).pulls.entry(value).and_modify(|pull| pull.heard_until = now);
+        self.moved_at.insert((machine, value), now);
         self.note_advance(machine, value);
     }
 

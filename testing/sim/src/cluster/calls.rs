@@ -1,13 +1,14 @@
-//! Drives the protocol's [`PutCalls`] and [`Progress`] as a daemon does, so that puts take room and time,
-//! and give up by themselves. The cluster must have admission.
+//! Drives the protocol's [`PutCalls`], [`Fetch`] and [`Progress`] as a daemon does, so that calls take room and
+//! time, and give up by themselves. The cluster must have admission.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use moorings_protocol::{
-    Event, NodeId, Outcome, Reason, Settings, Time, ValueId, WorkerId,
+    Event, Handle, Misuse, NodeId, Outcome, Reason, Settings, Time, ValueId, WorkerId,
     admission::{Counted, CountingSpace, PutKind},
     calls::{
         CallKey,
+        fetch::Fetch,
         progress::{Progress, Word},
         put_calls::{Ask, Failure, Next, Parts, PutCalls, Save, Source},
     },
@@ -31,6 +32,8 @@ pub struct Put {
 
 pub(super) struct Calls {
     puts: PutCalls<(), ()>,
+    /// Each with when it was made.
+    fetches: BTreeMap<CallKey, (Fetch, Time)>,
     progress: Progress,
     /// What each worker knows of its put, and when that began.
     made: FxHashMap<CallKey, (Put, Time)>,
@@ -40,12 +43,23 @@ pub(super) struct Calls {
 
 impl Calls {
     pub fn new(settings: &Settings) -> Self {
-        let (puts, made, abandoned, has_planned_chores) = Default::default();
-        Self { puts, progress: Progress::new(settings), made, abandoned, has_planned_chores }
+        let (puts, fetches, made, abandoned, has_planned_chores) = Default::default();
+        Self {
+            puts,
+            fetches,
+            progress: Progress::new(settings),
+            made,
+            abandoned,
+            has_planned_chores,
+        }
     }
 
     pub fn has(&self, key: CallKey) -> bool {
         self.puts.is_open(key)
+    }
+
+    pub fn end_fetch(&mut self, key: CallKey) {
+        self.fetches.remove(&key);
     }
 }
 
@@ -57,6 +71,17 @@ impl Cluster {
         self.process(machine).calls.made.insert(key, (put, now));
         self.ask_for_room(machine, key);
         self.settle(machine);
+    }
+
+    /// Of a whole value, on a machine that is serving.
+    pub fn fetch(&mut self, machine: usize, key: CallKey, handle: Handle) -> Result<(), Misuse> {
+        self.tick(machine);
+        let now = self.now;
+        let Process { host, calls, .. } = self.process(machine);
+        let fetch = Fetch::begin(host.node_mut().ok_or(Misuse)?, key, handle, None, now)?;
+        calls.fetches.insert(key, (fetch, now));
+        self.settle(machine);
+        Ok(())
     }
 
     /// Any call at all.
@@ -93,6 +118,7 @@ impl Cluster {
     pub(super) fn dismiss(&mut self, machine: usize, worker: WorkerId) {
         let Process { host, calls, rooms, .. } = self.process(machine);
         let to_come = calls.puts.remove_worker(worker, host.node());
+        calls.fetches.retain(|key, _| key.0 != worker);
         let has_ended = |key: &CallKey, _: &mut _| key.0 == worker && !to_come.contains(&key.1);
         for (key, _) in calls.made.extract_if(has_ended) {
             rooms.iter_mut().for_each(|rooms| rooms.end_call(key));
@@ -142,6 +168,26 @@ impl Cluster {
             self.take_events(machine);
             self.drive(machine, key, |puts, parts| puts.advance(key, parts));
         }
+        if !self.process(machine).calls.fetches.is_empty() {
+            self.take_events(machine);
+            self.review_fetches(machine);
+        }
+    }
+
+    fn review_fetches(&mut self, machine: usize) {
+        let now = self.now;
+        let Process { host, calls, rooms: Some(rooms), .. } = self.process(machine) else { return };
+        let (Some(node), arriving) = (host.node_mut(), rooms.fetching_bytes()) else { return };
+        let mut notices = Vec::new();
+        for (&(worker, call), (fetch, began)) in &mut calls.fetches {
+            if fetch.gives_up(&rooms.admission, &calls.progress, false, arriving, now) {
+                let (value, lacked_room) = (fetch.handle.value, fetch.lacked_room().is_some());
+                let waited = now - *began;
+                notices.push(Notice::FetchGaveUp { worker, call, value, lacked_room, waited });
+                node.abandon(worker, call);
+            }
+        }
+        self.notices.extend(notices);
     }
 
     fn drive(

@@ -48,6 +48,14 @@ pub enum Notice {
         failure: Failure,
         waited: Duration,
     },
+    /// The same for a fetch.
+    FetchGaveUp {
+        worker: WorkerId,
+        call: CallId,
+        value: ValueId,
+        lacked_room: bool,
+        waited: Duration,
+    },
     /// One host's mail for another has been sent to a deputy, which may hold these handles from now on.
     Deposited {
         hosts: (NodeId, NodeId),
@@ -148,6 +156,8 @@ pub struct Cluster {
     pub refusals_heard: FxHashMap<NodeId, u64>,
     /// The values that it has said so of.
     pub refused: FxHashSet<ValueId>,
+    /// When each machine last had bytes of each value over a capped link.
+    pub moved_at: FxHashMap<(usize, ValueId), Time>,
     pub word_of_damage: word_of_damage::WordOfDamage,
     /// Prints every frame.
     pub trace: bool,
@@ -253,6 +263,7 @@ impl Cluster {
             refusals: 0,
             refusals_heard: FxHashMap::default(),
             refused: FxHashSet::default(),
+            moved_at: FxHashMap::default(),
             word_of_damage: Default::default(),
             trace: false,
             stores: Vec::new(),
@@ -665,6 +676,7 @@ impl Cluster {
         let Event::Done { worker, call, ref result } = done else { return };
         let process = self.process(machine);
         process.drafts.remove(&(worker, call));
+        process.calls.end_fetch((worker, call));
         process.rooms.iter_mut().for_each(|rooms| rooms.end_call((worker, call)));
         // No put is made again here, so a message must wait no longer for one that has failed.
         if let Some(node) = process.host.node_mut().filter(|it| it.is_put_awaited(worker, call)) {

@@ -318,7 +318,12 @@ impl Trial {
     pub(super) fn fetch(&mut self, actor: Actor, handle: Handle) -> Verdict {
         self.cluster.read(actor.1, handle.value);
         let call = self.begin(actor, Goal::Fetch, vec![handle]);
-        self.call(actor, |node| node.fetch(actor.0, call, handle))
+        if !self.shape.is_capped {
+            return self.call(actor, |node| node.fetch(actor.0, call, handle));
+        }
+        let is_proper = self.cluster.fetch(actor.1, (actor.0, call), handle).is_ok();
+        ensure!(is_proper, Cause, "{} made a proper fetch, and was refused", actor.0);
+        self.judge()
     }
 
     fn forget(&mut self, id: WorkerId, handle: Handle) {

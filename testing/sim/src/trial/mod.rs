@@ -81,6 +81,11 @@ pub struct Options {
     /// Make puts as a daemon does too, so that they take room, and give up by themselves.
     #[arg(long, requires = "crowded")]
     pub calls: bool,
+    // Gains transfers that outlast faults and deadlines, and a stricter judge of waits. Off for the same reason.
+    // Turn it on with `calls`. See journal/decisions/one-machine-for-a-call.md.
+    /// Cap every link until the faults end, and have fetches give up by themselves too.
+    #[arg(long, requires = "calls")]
+    pub capped: bool,
     /// Damage copies, as a disk might. A host with a disk has no fixed room.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub damage: bool,
@@ -154,6 +159,7 @@ impl Default for Options {
             tight: false,
             crowded: false,
             calls: false,
+            capped: false,
             damage: false,
             laggards: false,
             voters: false,
@@ -191,6 +197,7 @@ pub struct Report {
     pub own_groups: u64,
     pub waits_for_room: u64,
     pub puts_given_up: u64,
+    pub fetches_given_up: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
     /// Those that took an operator.
@@ -216,6 +223,7 @@ impl std::ops::AddAssign for Report {
         self.own_groups += other.own_groups;
         self.waits_for_room += other.waits_for_room;
         self.puts_given_up += other.puts_given_up;
+        self.fetches_given_up += other.fetches_given_up;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
         self.recoveries += other.recoveries;
         self.freezes += other.freezes;
@@ -300,6 +308,7 @@ impl Trial {
         if options.laggards {
             shape.faults.extend(faults::Fault::OF_LAGGARDS);
         }
+        let cap_bytes_per_s = options.capped.then(|| shape.suit_to_caps(&mut rng));
         shape.is_fused = options.fused || options.mail;
         if options.mail {
             (shape.machines, shape.fault_gap) = (shape.machines.max(3), shape.length * 2);
@@ -339,6 +348,7 @@ impl Trial {
             cluster.settings.flaw = options.flaw;
         }
         cluster.network.latency = shape.latency;
+        cluster.network.cap_bytes_per_s = cap_bytes_per_s;
         cluster.trace = options.trace;
         let mut trial = Self {
             shape,
@@ -380,6 +390,7 @@ impl Trial {
 
     fn play(&mut self, options: Options) -> Verdict {
         self.work(options)?;
+        self.cluster.network.cap_bytes_per_s = None;
         self.heal()?;
         if options.steady {
             self.hold_a_fault_steady()?;
@@ -599,6 +610,10 @@ impl Trial {
             }
             if let Notice::GaveUp { worker, call, failure, waited } = notice {
                 self.judge_giving_up((worker, call), failure, waited)?;
+                continue;
+            }
+            if let Notice::FetchGaveUp { worker, call, value, lacked_room, waited } = notice {
+                self.judge_fetch_giving_up((worker, call), value, lacked_room, waited)?;
                 continue;
             }
             self.spend_ticket(&notice)?;

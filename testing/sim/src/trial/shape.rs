@@ -32,6 +32,7 @@ pub struct Shape {
     pub large_bodies: f64,
     pub is_aimed: bool,
     pub is_fused: bool,
+    pub is_capped: bool,
     /// The chance that damage follows an action.
     pub damage_chance: f64,
     /// Only larger values can be damaged.
@@ -68,6 +69,7 @@ impl Shape {
             large_bodies: if rng.u8(..20) == 0 { 0.005 } else { 0.0 },
             is_aimed: false,
             is_fused: false,
+            is_capped: false,
             damage_chance: 0.0,
             small_bytes: u64::MAX,
             slow: Vec::new(),
@@ -92,6 +94,18 @@ impl Shape {
     pub fn suit_to_damage(&mut self, rng: &mut Rng) {
         (self.damage_chance, self.small_bytes) = (log_uniform(rng, 0.003, 0.3), 16 << 10);
         self.actions.push((Action::Fetch, 10.0));
+    }
+
+    /// Gives a rate at which one of the largest values takes up to minutes. The trial is longer and has no more
+    /// faults, so that some calls wait for long and meet none.
+    pub fn suit_to_caps(&mut self, rng: &mut Rng) -> f64 {
+        self.is_capped = true;
+        let stretch = log_uniform(rng, 1.0, 4.0).min(300.0 / self.length.as_secs_f64());
+        for time in [&mut self.length, &mut self.action_gap, &mut self.fault_gap] {
+            *time = time.mul_f64(stretch);
+        }
+        self.actions.push((Action::Fetch, 10.0));
+        self.largest_value / log_uniform(rng, 1.0, 200.0)
     }
 
     pub fn tighten(&mut self, rng: &mut Rng) {

@@ -90,6 +90,8 @@ struct Put {
     /// The attempt that they were told of, which is the first.
     announced: Option<ValueId>,
     attempts: Vec<ValueId>,
+    /// Only for a long put: an earlier attempt that has found room since the last was made. It counts as the latest.
+    resumed: Option<ValueId>,
     /// Absent once it has tried every group, and waits for another. With no attempt, it is when to make the first.
     hedge_at: Option<Time>,
     /// Only for a long put: when its latest attempt began.
@@ -103,8 +105,13 @@ struct Put {
 }
 
 impl Put {
+    /// The attempt whose stalling or refusal calls for another.
+    fn latest(&self) -> Option<ValueId> {
+        self.resumed.or(self.attempts.last().copied())
+    }
+
     fn latest_backups(&self, cx: &Context) -> Vec<NodeId> {
-        let group = self.attempts.last().map(|value| &cx.view().groups[&value.group()]);
+        let group = self.latest().map(|value| &cx.view().groups[&value.group()]);
         group.into_iter().flat_map(Group::followers).collect()
     }
 
@@ -252,7 +259,7 @@ impl Puts {
             self.refused.insert(key);
             let put = self.put(key);
             put.refusals.insert((value, backup));
-            if put.attempts.last() == Some(&value) {
+            if put.latest() == Some(value) {
                 self.attempt(cx, key);
             }
         }
@@ -295,11 +302,15 @@ impl Puts {
         self.attempts.get(&attempt).map(|(key, _)| *key)
     }
 
-    pub fn on_found_room(&mut self, backup: NodeId, value: ValueId) {
+    pub fn on_found_room(&mut self, cx: &Context, backup: NodeId, value: ValueId) {
         if let Some(&(key, _)) = self.attempts.get(&value) {
             let put = self.put(key);
             put.refusals.remove(&(value, backup));
             put.must_give_way = false;
+            if put.long_since.is_some() && put.refusals.iter().all(|(other, _)| *other != value) {
+                (put.resumed, put.long_since) = (Some(value), Some(cx.now()));
+                self.set_hedge(key, Some(cx.now() + patience(cx, LONG_PUT_BYTES)));
+            }
         }
     }
 
@@ -392,11 +403,11 @@ impl Puts {
         awaited: impl Fn(ValueId) -> &'a [NodeId],
     ) {
         let is_held_up = |_, put: &Put| {
-            put.attempts.last().is_some_and(|value| awaited(*value).contains(&peer))
-                && self.best_group(cx, put).is_some_and(|better| {
-                    let (view, latest) = (cx.view(), put.attempts[put.attempts.len() - 1].group());
-                    self.faults(cx, &view.groups[&better]) < self.faults(cx, &view.groups[&latest])
-                })
+            put.latest().filter(|value| awaited(*value).contains(&peer)).is_some_and(|latest| {
+                let faults = |group| self.faults(cx, &cx.view().groups[&group]);
+                self.best_group(cx, put)
+                    .is_some_and(|better| faults(better) < faults(latest.group()))
+            })
         };
         self.keys_where(is_held_up).into_iter().skip(spared).for_each(|key| self.attempt(cx, key));
     }
@@ -405,7 +416,7 @@ impl Puts {
     pub fn advance<'a>(&mut self, cx: &mut Context, awaited: impl Fn(ValueId) -> &'a [NodeId]) {
         while let Some(&(_, key)) = self.hedges.first().filter(|(at, _)| *at <= cx.now()) {
             let put = &self.puts[&key];
-            let Some(&latest) = put.attempts.last() else {
+            let Some(latest) = put.latest() else {
                 self.attempt(cx, key);
                 continue;
             };
@@ -450,9 +461,10 @@ impl Puts {
         self.attempts.retain(|value, _| is_own(value));
         for key in self.keys_where(|key, _| !self.aside.contains(&key)) {
             let put = self.put(key);
-            let latest = put.attempts.last().filter(|value| is_own(value));
+            let latest = put.latest().filter(is_own);
             let is_under_way = latest.is_some_and(|v| can_save(cx, &view.groups[&v.group()]));
             put.attempts.retain(is_own);
+            put.resumed = put.resumed.filter(is_own);
             if !is_under_way || put.hedge_at.is_none() {
                 self.attempt(cx, key);
             }
@@ -575,6 +587,7 @@ impl Puts {
         self.attempts.insert(value, (key, cx.now()));
         let put = self.put(key);
         put.attempts.push(value);
+        put.resumed = None;
         put.long_since = (size >= LONG_PUT_BYTES).then_some(cx.now());
         // One slow backup may be sick. If a second is slow too, as all have lately been, a third would only add load.
         let slack = if put.attempts.len() > 1 {
@@ -826,12 +839,37 @@ mod tests {
             refused.push((backup, value));
         }
         let (backup, value) = refused[0];
-        puts.on_found_room(backup, value);
+        puts.on_found_room(&cx, backup, value);
         puts.abandon_if_refused(&mut cx, CALL);
         assert!(refused.len() > 1 && puts.is_open(CALL));
         puts.on_no_room(&mut cx, backup, value);
         puts.abandon_if_refused(&mut cx, CALL);
         assert_eq!(cx.signals().pop(), Some(Signal::Done(CALL, Err(Reason::BackupFull))));
+    }
+
+    /// Bug 5771.
+    #[test]
+    fn a_long_put_makes_no_attempt_beside_one_that_has_found_room_until_that_stalls() {
+        let (mut puts, mut cx) = (Puts::new(0), context(A));
+        puts.install(&mut cx);
+        puts.begin(&mut cx, CALL, 2 << 30, &[]);
+        let latest = |puts: &Puts, cx: &Context| {
+            (puts.puts[&CALL].latest_backups(cx)[0], puts.puts[&CALL].latest().unwrap())
+        };
+        let (backup, first) = latest(&puts, &cx);
+        puts.on_no_room(&mut cx, backup, first);
+        let (other, second) = latest(&puts, &cx);
+        puts.on_found_room(&cx, backup, first);
+        puts.on_no_room(&mut cx, other, second);
+        let backups = [[backup], [other]];
+        for is_pulling in [true, true, true, false] {
+            assert_eq!(puts.puts[&CALL].attempts, [first, second]);
+            cx.set_time(puts.next_timer().unwrap());
+            is_pulling.then(|| puts.on_pulling(&cx, backup));
+            puts.install(&mut cx);
+            puts.advance(&mut cx, |value| &backups[usize::from(value == second)]);
+        }
+        assert_eq!(puts.puts[&CALL].attempts.len(), 3);
     }
 
     #[test]

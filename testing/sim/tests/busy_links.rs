@@ -21,6 +21,8 @@ struct Scene {
     /// Each with the machine of its holder.
     saved: Vec<(Handle, usize)>,
     failures: Vec<(Failure, Duration)>,
+    /// Whether each lacked room.
+    failed_fetches: Vec<bool>,
 }
 
 impl Scene {
@@ -41,7 +43,8 @@ impl Scene {
         (0..hosts).for_each(|machine| cluster.boot_at(machine, Time::ZERO));
         while cluster.step(Time::from_secs(5)) {}
         let workers = (0..hosts).map(|machine| cluster.add_worker(machine)).collect();
-        Self { cluster, workers, calls: 0, open: 0, saved: Vec::new(), failures: Vec::new() }
+        let (saved, failures, failed_fetches) = Default::default();
+        Self { cluster, workers, calls: 0, open: 0, saved, failures, failed_fetches }
     }
 
     fn begin(&mut self) -> CallId {
@@ -62,6 +65,7 @@ impl Scene {
         for notice in self.cluster.notices.drain(..) {
             match notice {
                 Notice::GaveUp { failure, waited, .. } => self.failures.push((failure, waited)),
+                Notice::FetchGaveUp { lacked_room, .. } => self.failed_fetches.push(lacked_room),
                 Notice::ForWorker(Event::Done { worker, result, .. }, _) => {
                     self.open -= 1;
                     if let Ok(Outcome::Handle(handle)) = result {
@@ -139,6 +143,36 @@ fn a_put_gives_up_45_s_after_its_last_byte() {
     scene.cluster.network.cap_bytes_per_s = Some(0.0);
     assert!((44..=47).contains(&scene.finish().as_secs()));
     assert_eq!(scene.failures[0].0, Failure::Unsaved(Reason::Abandoned));
+}
+
+/// The second host holds a value of the first's, which has no backup, and begins to fetch it.
+fn fetch(size: u64, own_bytes: u64, rate: u64) -> Scene {
+    let mut scene = Scene::new(1, 2, 100 * MB, Settings { copies: 1, ..Settings::default() });
+    scene.put(1, own_bytes, None, true);
+    scene.finish();
+    scene.put(0, size, None, true);
+    scene.finish();
+    let (handle, from, to) = (scene.saved[1].0, scene.workers[0], scene.workers[1]);
+    scene.cluster.call(0, |it| it.send(from, to, vec![handle], Vec::new())).unwrap();
+    scene.wait(LOOK_EVERY);
+    scene.cluster.network.cap_bytes_per_s = Some(rate as f64);
+    let call = scene.begin();
+    scene.cluster.fetch(1, (to, call), handle).unwrap();
+    scene
+}
+
+#[test]
+fn a_fetch_outlasts_a_slow_link_and_gives_up_45_s_after_its_last_byte_or_20_s_without_room() {
+    let mut slow = fetch(90 * MB, MB, MB / 2);
+    assert!(slow.finish().as_secs() >= 180 && slow.failed_fetches.is_empty());
+
+    let mut stuck = fetch(90 * MB, MB, MB / 2);
+    stuck.wait(Duration::from_secs(100));
+    stuck.cluster.network.cap_bytes_per_s = Some(0.0);
+    assert_eq!((stuck.finish().as_secs(), stuck.failed_fetches), (45, vec![false]));
+
+    let mut full = fetch(90 * MB, 90 * MB, MB);
+    assert_eq!((full.finish().as_secs(), full.failed_fetches), (20, vec![true]));
 }
 
 /// A program drops each value as soon as it is saved, so room always comes. But a put waits only 20 s for it.

@@ -181,6 +181,27 @@ fn puts_that_take_room_give_up_only_for_a_cause() {
     assert!(total.puts_given_up > 20, "{total:?}");
 }
 
+fn capped() -> Options {
+    Options { actions: 600, crowded: true, calls: true, capped: true, ..Options::default() }
+}
+
+#[test]
+fn on_capped_links_a_call_gives_up_only_for_a_fault_or_a_full_store() {
+    let options = |seed: u64| Options { fused: seed % 2 == 1, ambush: seed % 4 >= 2, ..capped() };
+    let total = all_pass((0..200).map(|seed| (seed, options(seed))).collect());
+    assert!(total.puts_given_up > 100 && total.fetches_given_up > 3, "{total:?}");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn puts_and_fetches_that_give_up_while_their_bytes_move_are_noticed() {
+    let options = Options { flaw: Some(moorings_protocol::Flaw::IgnoreProgress), ..capped() };
+    for sign in ["Unsaved(Abandoned)", "gave up on"] {
+        let shows = |seed| trial::run(seed, options).is_err_and(|why| why.detail.contains(sign));
+        assert!((0..200).into_par_iter().any(shows), "{sign}");
+    }
+}
+
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
@@ -195,7 +216,8 @@ fn every_seed_that_ever_failed_passes() {
         let (slow, voters) = (how.contains("slow"), how.contains("voters"));
         let (crowded, fused) = (how.contains("crowded"), how.contains("fused"));
         let options = Options { crowded, damage, fused, laggards, slow, voters, ..options };
-        let options = Options { calls: how.contains("calls"), ..options };
+        let options =
+            Options { calls: how.contains("calls"), capped: how.contains("capped"), ..options };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -1,6 +1,6 @@
 ---
 topic: The exchange, and scale
-summary: "A put's waits in the protocol, and deadlines by progress in place of a rate."
+summary: "The waits of a put and a fetch in the protocol, and deadlines by progress in place of a rate."
 ---
 
 # One machine for a call
@@ -80,11 +80,35 @@ The root must pull again whatever it had of a put that was saved elsewhere. When
 `seeds --crowded --calls` makes the random trials' puts through the machine, and `trial/waits.rs` objects to one that gives up with no cause, or too soon. In 1,000 seeds, 8,142 of 100,825 puts gave up.
 `tests/busy_links.rs` has random bursts on capped links, and random puts into small stores, with no fault. With the flaw `IgnoreProgress` its bursts fail.
 
+With `--capped` too, every link is capped until the faults end, so that one of the largest values takes 1 to 200 s, and fetches go through their machine. The judge is stricter there.
+A call that gives up for time must have met a fault in its *last* 45 s, and a fetch must have had none of its bytes in them. One that gives up for room must have been on a full host in its last 20 s.
+The cap is lifted for the healing, since the other judges want everything right within 15 s. With `IgnoreProgress`, both puts and fetches are seen to fail. In 600 seeds with faults none did without it, and 50 fetches and 7,292 of 39,379 puts gave up for a cause.
+At first hardly any fetch ran out of time for room, so in this mode half of the full stores stay full for 30 s longer.
+
+## A fetch
+
+`protocol/calls/fetch.rs` has a fetch from its call to its answer. The daemon's table had two states for it, a whole value and a part, each with its own arm in the rules for room, progress, abandoning and answering.
+Now there is one, which is *shared* if the node is pulling the value for all that want it. A fetch has no state that spans calls, since its line for room is `admission`'s. So the machine is a plain value, which each driver keeps in its own table.
+
+| option | why not |
+| --- | --- |
+| A table of its own, as puts have | By a sketch it is 80 lines more, and one more look-up for each call. |
+| One engine for the bytes too: a part gets a made-up id, and waits in `admission` like a value | Not built. Each part would pay for an entry and a list of sources there, and a plan fetches thousands. Parts would also wait behind whole values that have no room. By a sketch it removes no more than it adds. |
+| Move the race between a slow disk and a keeper too | The simulator reads no disks, so that would need a trait and gain no check. It is a choice among sources, as the transport's is. |
+
+The fetch and [the one patience of a stop and a drain](stopping.md#one-machine-with-the-drain) together have 5 lines of code fewer than before, and 46 more with their comments and imports.
+These are the fetching node's CPU in microseconds, and its wake-ups, for each of 8,000 fetches. The two builds ran in turn on three busy cores, where the noise is larger than any change.
+
+| | before | after | wake-ups before | after |
+| --- | --- | --- | --- | --- |
+| 8 KB from another host | 137, 150, 150 | 120, 168, 145 | 2.0 | 1.7 to 2.0 |
+| 8 KB that is here | 42, 44, 35 | 40, 43, 42 | 1.0 | 1.0 |
+| a part of 4 KB | 173, 198, 202 | 198, 195, 199 | 3.1 to 3.7 | 3.1 to 3.3 |
+
 ## What is left
 
-- The random trials with faults have no capped links, since their judge wants everything healed within 15 s.
-- A fetch's and a long body's deadlines come from `Progress`, but their states and a fetch's wait for room are still the daemon's. A fetch still has two engines.
+- A part and a whole value still get their bytes in two ways, and the simulator fetches only whole values.
+- A long body's states are still the daemon's.
 - The worker still has the loop that copies a value again after giving way, since only it has the bytes.
-- A put that one backup refuses makes another attempt even while an earlier one is being pulled.
-- A drain and a stop are still two machines.
+- The stores of the trials with faults are filled by arrays. Small stores that puts fill are only in `busy_links.rs` and the layouts.
 - [Bug 5353](../bugs/5353-an-awaited-repair-shares-its-links.md).

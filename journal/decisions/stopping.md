@@ -36,6 +36,16 @@ It needs no agreement. Each node refuses to be an heir before it asks for one, s
 `testing/sim/tests/stops.rs` stops every host of a simulated cluster, in a random order and at a random pace, with pauses. 3,000 seeds lost nothing, and with no handover one of the first ten does.
 Its hosts are idle: stops are not yet among the faults of the simulator's main trial.
 
+## One machine with the drain
+
+A stop and a drain were built as one machine in `protocol/leaving`, in the commit "Try a drain and a stop as one machine in the protocol", and the next commit removed it. It was compiled, and never run.
+It added 276 lines and removed 202. The two share less than they seem to: a stop waits for heirs and can't be undone, while a drain waits for the view, surveys the other hosts' room, and can be.
+So the machine was two sets of states in one type, and the drain's thread still needed a loop of its own around it. As plain sequential code the drain is shorter.
+
+What they do share is when to give up, and that is now one type, `leaving::Patience`.
+
+To make them one for real, a drain would have to give up by the stop's count of turns, with no survey. That removes about 70 lines, and changes when and why each refused drain fails. It was not tried.
+
 ## What it costs
 
 - SIGTERM to every node of a cluster that has names or open tickets now takes 60 s, and exits with 1. SIGQUIT is as quick as SIGTERM was. The launchers kill their own clusters, as before.

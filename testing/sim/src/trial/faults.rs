@@ -274,6 +274,9 @@ impl Trial {
     }
 
     pub(super) fn fill(&mut self, machine: usize, until: Time) {
+        // Otherwise a fetch would hardly ever run out of time for room.
+        let outlasts_a_wait = self.shape.is_capped && self.rng.bool();
+        let until = until + Duration::from_secs(if outlasts_a_wait { 30 } else { 0 });
         self.cluster.machines[machine].full_until = until;
         self.calm_at = self.calm_at.max(until);
     }

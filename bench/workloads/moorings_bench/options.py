@@ -37,6 +37,9 @@ def _size(text: str) -> int:
 
 def _setting(text: str) -> tuple:
     name, _, value = text.partition("=")
+    if value in ("false", "null") and name != "backups":
+        # It would reach no node, so a name that is wrong would pass unnoticed.
+        raise argparse.ArgumentTypeError(f"{text} changes nothing; leave it out for the default")
     try:
         return name.replace("-", "_"), json.loads(value)
     except ValueError:

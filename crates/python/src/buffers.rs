@@ -3,13 +3,15 @@
 #![allow(unsafe_code)]
 
 use std::{
-    ffi::c_int,
+    ffi::{c_int, c_void},
+    mem,
+    ops::Range,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use moorings_arrays::{Dims, Elements};
 use moorings_client::{self as client};
-use pyo3::{buffer::PyUntypedBuffer, exceptions::PyBufferError, ffi, prelude::*};
+use pyo3::{buffer::PyUntypedBuffer, exceptions::PyBufferError, ffi, prelude::*, types::PyType};
 
 use crate::{errors::blocking, handle::Handle};
 
@@ -72,6 +74,49 @@ pub fn with_bytes_of(scalar: &Bound<PyAny>, read: impl FnOnce(&[u8])) -> PyResul
         ffi::PyBuffer_Release(&mut view);
     }
     Ok(())
+}
+
+/// Makes NumPy's numbers of one type from their bytes, as its own `PyArrayScalar_New` and `PyArrayScalar_ASSIGN` do.
+pub struct ScalarMaker {
+    class: Py<PyType>,
+    allocate: ffi::allocfunc,
+    /// Where in an instance its value lies.
+    value: Range<usize>,
+}
+
+impl ScalarMaker {
+    /// `sample` must be one of NumPy's numbers, which have nothing in them but the value.
+    pub fn of(sample: &Bound<PyAny>) -> PyResult<Self> {
+        let (class, mut value) = (sample.get_type(), 0..0);
+        with_bytes_of(sample, |bytes| {
+            let start = bytes.as_ptr().addr().wrapping_sub(sample.as_ptr().addr());
+            value = start..start.saturating_add(bytes.len());
+        })?;
+        if value.start < size_of::<ffi::PyObject>()
+            || value.end > class.getattr("__basicsize__")?.extract()?
+        {
+            return Err(PyBufferError::new_err("this NumPy does not keep a number in its object"));
+        }
+        // SAFETY: every type has that slot, and it is such a function.
+        let allocate = unsafe {
+            let slot = ffi::PyType_GetSlot(class.as_type_ptr(), ffi::Py_tp_alloc);
+            mem::transmute::<*mut c_void, ffi::allocfunc>(slot)
+        };
+        Ok(Self { class: class.unbind(), allocate, value })
+    }
+
+    pub fn make<'py>(&self, py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+        if bytes.len() != self.value.len() {
+            return Err(crate::plain::malformed());
+        }
+        // SAFETY: the object is new, the bytes fit within it behind its head, and any bytes are a number.
+        unsafe {
+            let new = (self.allocate)(self.class.as_ptr().cast(), 0);
+            let scalar = Bound::from_owned_ptr_or_err(py, new)?;
+            new.cast::<u8>().add(self.value.start).copy_from(bytes.as_ptr(), bytes.len());
+            Ok(scalar)
+        }
+    }
 }
 
 /// # Safety

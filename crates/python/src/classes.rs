@@ -13,15 +13,19 @@ use std::{
 use pyo3::{
     prelude::*,
     pybacked::PyBackedBytes,
-    types::{PyBytes, PyDict, PyString, PyTuple, PyType, PyWeakrefReference},
+    types::{PyDict, PyString, PyTuple, PyType, PyWeakrefReference},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
+    buffers::ScalarMaker,
     forks::{Found, intern},
     hooks::hooks,
     lock,
 };
+
+/// There is only one of each, as there is only one empty tuple, so they stay shared by themselves.
+pub const NUMPY_BOOL: &[u8] = b"|b1";
 
 /// A class, and where pickle looks for it.
 pub struct Name {
@@ -32,6 +36,8 @@ pub struct Name {
     path: Vec<Py<PyString>>,
     /// The keys that most instances' `__dict__` will have.
     pub fields: Vec<Py<PyString>>,
+    /// A named tuple's own `__new__`, and how many items it takes.
+    tuple_maker: Option<(Py<PyAny>, usize)>,
 }
 
 impl<'py> FromPyObject<'_, 'py> for Name {
@@ -44,11 +50,16 @@ impl<'py> FromPyObject<'_, 'py> for Name {
         let intern = |text: &str| PyString::intern(py, text).unbind();
         let path = qualname.to_str(py)?.split('.').map(intern).collect();
         let fields = fields.iter().map(|field| intern(field)).collect();
-        Ok(Self { class, module, qualname, path, fields })
+        Ok(Self { class, module, qualname, path, fields, tuple_maker: None })
     }
 }
 
 impl Name {
+    /// Whether the class's `new` does with so many arguments just what `tuple.__new__` does.
+    pub fn only_makes_a_tuple(&self, new: &Bound<PyAny>, arguments: usize) -> bool {
+        self.tuple_maker.as_ref().is_some_and(|(maker, len)| new.is(maker) && *len == arguments)
+    }
+
     fn still_finds_class(&self, py: Python) -> PyResult<bool> {
         static MODULES: Found<PyDict> = Found::new();
         let module = MODULES.import(py, "sys", "modules")?.get_item(&self.module)?;
@@ -177,17 +188,22 @@ pub fn has_hooks(attributes: &Bound<PyDict>) -> PyResult<bool> {
     hooks.try_fold(false, |found, hook| Ok(found || attributes.contains(hook)?))
 }
 
+/// An entry keeps its class alive, so no other can have that address.
+static BY_ADDRESS: Cache<usize, Sendable> = Cache::new();
+
+/// What [`of`] has found, if that still holds and needs no pickle.
+pub fn known(instance: &Bound<PyAny>) -> PyResult<Option<Arc<Sendable>>> {
+    match BY_ADDRESS.get(&instance.get_type_ptr().addr()) {
+        Some(known) if known.still_holds(instance.py())? => Ok(Some(known)),
+        _ => Ok(None),
+    }
+}
+
+/// For a class that is not [`known`].
 pub fn of(instance: &Bound<PyAny>) -> PyResult<Arc<Sendable>> {
-    // An entry keeps its class alive, so no other can have that address.
-    static BY_ADDRESS: Cache<usize, Sendable> = Cache::new();
     // No module need hold these classes, and they may have handles in them.
     static PICKLED: Cache<usize, Py<PyWeakrefReference>> = Cache::new();
     let (py, address) = (instance.py(), instance.get_type_ptr().addr());
-    if let Some(known) = BY_ADDRESS.get(&address)
-        && known.still_holds(py)?
-    {
-        return Ok(known);
-    }
     let class = instance.get_type();
     let pickled = PICKLED.get(&address).and_then(|weak| weak.bind(py).upgrade());
     if pickled.is_some_and(|pickled| pickled.is(&class)) {
@@ -208,22 +224,32 @@ pub fn named(py: Python, pickled_name: &[u8]) -> PyResult<Arc<Name>> {
         Some(name) if name.still_finds_class(py)? => Ok(name),
         _ => {
             let name = py.import(&hooks().pickling)?.call_method1("load_name", (pickled_name,))?;
-            Ok(NAMES.insert(pickled_name.into(), name.extract()?))
+            let mut name: Name = name.extract()?;
+            name.tuple_maker = py
+                .import(&hooks().classes)?
+                .call_method1("tuple_maker", (&name.class,))?
+                .extract()?;
+            Ok(NAMES.insert(pickled_name.into(), name))
         }
     }
 }
 
 pub fn scalar<'py>(py: Python<'py>, dtype: &[u8], bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    static MAKERS: Cache<Box<[u8]>, [Py<PyAny>; 2]> = Cache::new();
+    static MAKERS: Cache<Box<[u8]>, ScalarMaker> = Cache::new();
+    static TRUTHS: Found<PyTuple> = Found::new();
+    if let (NUMPY_BOOL, [byte]) = (dtype, bytes) {
+        let find =
+            || py.import(&hooks().classes)?.call_method0("truths")?.extract().map_err(PyErr::from);
+        return TRUTHS.by(py, find)?.get_item(usize::from(*byte != 0));
+    }
     let maker = match MAKERS.get(dtype) {
         Some(maker) => maker,
         None => {
-            let maker = py.import(&hooks().classes)?.call_method1("scalar_maker", (dtype,))?;
-            MAKERS.insert(dtype.into(), maker.extract()?)
+            let sample = py.import(&hooks().classes)?.call_method1("scalar_sample", (dtype,))?;
+            MAKERS.insert(dtype.into(), ScalarMaker::of(&sample)?)
         }
     };
-    let [make, dtype] = &*maker;
-    make.bind(py).call1((dtype, PyBytes::new(py, bytes)))
+    maker.make(py, bytes)
 }
 
 /// Starts again when it is full, since a program may make classes without end.

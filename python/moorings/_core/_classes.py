@@ -76,14 +76,32 @@ def scalar_code(value: Any) -> bytes | None:
     return code.encode() if type(value) is numpy.dtype(code).type else None
 
 
-def scalar_maker(code: bytes) -> tuple[Any, Any]:
-    """The function with which pickle makes a scalar, and the dtype to give it with the bytes."""
+def scalar_sample(code: bytes) -> Any:
+    """A NumPy number of the type that `scalar_code` gives this code."""
     import numpy
 
     dtype = numpy.dtype(code.decode())
-    if dtype.kind not in NUMBER_KINDS:
-        raise ValueError(f"{dtype} is not a type of number")
-    return dtype.type().__reduce__()[0], dtype
+    is_number = dtype.kind in NUMBER_KINDS and dtype.kind != "b"
+    if not is_number or scalar_code(sample := dtype.type()) != code:
+        raise ValueError(f"{dtype} is not a type of number on this machine")
+    return sample
+
+
+def truths() -> tuple[Any, Any]:
+    import numpy
+
+    return numpy.False_, numpy.True_
+
+
+def tuple_maker(cls: type) -> tuple[Any, int] | None:
+    """The `__new__` that `namedtuple` wrote, if the class has that, and its number of items."""
+    new = cls.__new__
+    if not isinstance(new, types.FunctionType):
+        return None
+    is_written_so = new.__globals__.get("__name__", "").startswith("namedtuple_")
+    if not is_written_so or new.__globals__.get("_tuple_new") is not tuple.__new__:
+        return None
+    return new, new.__code__.co_argcount - 1
 
 
 def plan_for(value: Any) -> Plan | None:

@@ -1,9 +1,9 @@
-//! Reading a body. An instance is made by the same steps as pickle's `NEWOBJ` and `BUILD`.
+//! Reading a body. An instance is made as by pickle's `NEWOBJ` and `BUILD`.
+//!
+//! Invariant: the program's own code, which may drop a handle, gets nothing of the body until `exposing` has
+//! been called. A plain dataclass or named tuple is made without any.
 
-use std::{
-    iter::{from_fn, once},
-    slice,
-};
+use std::{iter::once, slice};
 
 use moorings_client::plain::Token;
 use pyo3::{
@@ -15,32 +15,41 @@ use pyo3::{
 use super::{Items, MAX_DEPTH, malformed};
 use crate::{
     buffers::copy_of,
-    classes,
+    classes::{self, Name},
     forks::{Found, intern},
     handle::Handle,
 };
 
+/// `exposing` may be called more than once. It is also called before any failure that Python code may have
+/// had a part in.
 pub fn decode<'py>(
     py: Python<'py>,
     bytes: &[u8],
     handles: &[Bound<'py, Handle>],
+    exposing: &mut dyn FnMut() -> PyResult<()>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    Decoder { py, bytes, handles: handles.iter(), sequences: Items::new() }.object(0)
-}
-
-/// Whether decoding it may call code that is written in Python.
-pub fn has_classes(mut bytes: &[u8]) -> bool {
-    from_fn(|| Token::read(&mut bytes)).any(|token| {
-        matches!(token, Token::Scalar(_) | Token::Instance(..) | Token::Call(..) | Token::Global(_))
-    })
+    let (sequences, instances) = (Items::new(), Items::new());
+    let handles = handles.iter();
+    let mut decoder =
+        Decoder { py, bytes, handles, exposing, has_classes: false, sequences, instances };
+    let object = decoder.object(0);
+    if object.is_err() && decoder.has_classes {
+        (decoder.exposing)()?;
+    }
+    object
 }
 
 struct Decoder<'a, 'py> {
     py: Python<'py>,
     bytes: &'a [u8],
     handles: slice::Iter<'a, Bound<'py, Handle>>,
+    exposing: &'a mut dyn FnMut() -> PyResult<()>,
+    /// So far. Merely finding one may run Python code, and so a signal's handler.
+    has_classes: bool,
     /// The tuples and lists that have ended.
     sequences: Items<'py>,
+    /// Kept so that a failure runs no finalizer before `exposing`.
+    instances: Items<'py>,
 }
 
 impl<'py> Decoder<'_, 'py> {
@@ -67,25 +76,41 @@ impl<'py> Decoder<'_, 'py> {
             Token::Dict(len) => {
                 let dict = PyDict::new(py);
                 for _ in 0..len {
-                    dict.set_item(self.object(depth + 1)?, self.object(depth + 1)?)?;
+                    let key = self.object(depth + 1)?;
+                    if self.has_classes && !key.is_exact_instance_of::<PyString>() {
+                        // It may have its own way to be hashed.
+                        (self.exposing)()?;
+                    }
+                    dict.set_item(key, self.object(depth + 1)?)?;
                 }
                 dict.into_any()
             }
             Token::Handle => self.handles.next().ok_or_else(malformed)?.clone().into_any(),
+            token => self.other(token, depth)?,
+        })
+    }
+
+    #[inline(never)]
+    fn other(&mut self, token: Token, depth: usize) -> PyResult<Bound<'py, PyAny>> {
+        let py = self.py;
+        self.has_classes = true;
+        match token {
             Token::Scalar(dtype) => match Token::read(&mut self.bytes) {
-                Some(Token::Bytes(bytes)) => classes::scalar(py, dtype, bytes)?,
-                _ => return Err(malformed()),
+                Some(Token::Bytes(bytes)) => classes::scalar(py, dtype, bytes),
+                _ => Err(malformed()),
             },
-            Token::Instance(name, arguments) => self.instance(name, arguments, depth)?,
+            Token::Instance(name, arguments) => self.instance(name, arguments, depth),
             Token::Call(name, arguments) => {
+                (self.exposing)()?;
                 let name = classes::named(py, name)?;
-                name.class.bind(py).call1(PyTuple::new(py, self.items(arguments, depth)?)?)?
+                name.class.bind(py).call1(PyTuple::new(py, self.items(arguments, depth)?)?)
             }
             Token::Global(text) => {
-                crate::arrays::module(py)?.call_method1("load", (text, self.object(depth + 1)?))?
+                (self.exposing)()?;
+                crate::arrays::module(py)?.call_method1("load", (text, self.object(depth + 1)?))
             }
-            Token::Fields => return Err(malformed()),
-        })
+            _ => Err(malformed()),
+        }
     }
 
     fn ended(&mut self, sequence: Bound<'py, PyAny>) -> Bound<'py, PyAny> {
@@ -101,7 +126,6 @@ impl<'py> Decoder<'_, 'py> {
         Ok(items)
     }
 
-    #[inline(never)]
     fn instance(
         &mut self,
         name: &[u8],
@@ -110,14 +134,15 @@ impl<'py> Decoder<'_, 'py> {
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = self.py;
         let name = classes::named(py, name)?;
-        let class = name.class.bind(py);
-        let arguments: Items =
-            once(class.clone().into_any()).chain(self.items(arguments, depth)?).collect();
-        let instance =
-            class.getattr(intern!(py, "__new__"))?.call1(PyTuple::new(py, arguments)?)?;
+        let instance = self.new_instance(&name, arguments, depth)?;
+        self.instances.push(instance.clone());
         let mut rest = self.bytes;
         if Token::read(&mut rest) != Some(Token::Fields) {
-            set_state(&instance, &self.object(depth + 1)?)?;
+            let state = self.object(depth + 1)?;
+            if !state.is_none() {
+                (self.exposing)()?;
+                set_state(&instance, &state)?;
+            }
             return Ok(instance);
         }
         self.bytes = rest;
@@ -126,8 +151,15 @@ impl<'py> Decoder<'_, 'py> {
             name.fields.iter().zip(&values).try_for_each(|(key, value)| dict.set_item(key, value))
         };
         match own_setter(&instance)? {
-            None => fill(&instance.getattr(intern!(py, "__dict__"))?)?,
+            None => {
+                let dict = instance.getattr(intern!(py, "__dict__"))?;
+                if !dict.is_exact_instance_of::<PyDict>() {
+                    (self.exposing)()?;
+                }
+                fill(&dict)?
+            }
             Some(setter) => {
+                (self.exposing)()?;
                 let state = PyDict::new(py);
                 fill(&state)?;
                 setter.call1((state,))?;
@@ -135,14 +167,35 @@ impl<'py> Decoder<'_, 'py> {
         }
         Ok(instance)
     }
+
+    fn new_instance(
+        &mut self,
+        name: &Name,
+        arguments: usize,
+        depth: usize,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        static NEW_OBJECT: Found<PyAny> = Found::new();
+        static NEW_TUPLE: Found<PyAny> = Found::new();
+        let (py, arguments) = (self.py, self.items(arguments, depth)?);
+        let class = name.class.bind(py);
+        let new = class.getattr(intern!(py, "__new__"))?;
+        let find = || py.get_type::<PyAny>().getattr("__new__");
+        if arguments.is_empty() && new.is(NEW_OBJECT.by(py, find)?) {
+            return new.call1((class,));
+        }
+        if name.only_makes_a_tuple(&new, arguments.len()) {
+            let find = || py.get_type::<PyTuple>().getattr("__new__");
+            return NEW_TUPLE.by(py, find)?.call1((class, PyTuple::new(py, arguments)?));
+        }
+        (self.exposing)()?;
+        let arguments: Items = once(class.clone().into_any()).chain(arguments).collect();
+        new.call1(PyTuple::new(py, arguments)?)
+    }
 }
 
 fn set_state(instance: &Bound<PyAny>, state: &Bound<PyAny>) -> PyResult<()> {
     static INTERN: Found<PyAny> = Found::new();
     let py = instance.py();
-    if state.is_none() {
-        return Ok(());
-    }
     if let Some(setter) = own_setter(instance)? {
         return setter.call1((state,)).map(drop);
     }

@@ -12,10 +12,7 @@ mod encode;
 use pyo3::prelude::*;
 use smallvec::SmallVec;
 
-pub use self::{
-    decode::{decode, has_classes},
-    encode::encode,
-};
+pub use self::{decode::decode, encode::encode};
 use crate::errors::BadMessage;
 
 const MAX_DEPTH: usize = 32;

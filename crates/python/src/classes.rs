@@ -63,6 +63,13 @@ impl Name {
     fn still_finds_class(&self, py: Python) -> PyResult<bool> {
         static MODULES: Found<PyDict> = Found::new();
         let module = MODULES.import(py, "sys", "modules")?.get_item(&self.module)?;
+        // A worker that has just woken misses the cache a dozen times more in `getattr`.
+        if let (Some(module), [name]) = (&module, &self.path[..])
+            && let Ok(module) = module.cast_exact::<PyModule>()
+            && module.dict().get_item(name)?.is_some_and(|found| found.is(&self.class))
+        {
+            return Ok(true);
+        }
         let found = self.path.iter().fold(module, |outer, part| outer?.getattr(part).ok());
         Ok(found.is_some_and(|found| found.is(&self.class)))
     }

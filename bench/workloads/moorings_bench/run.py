@@ -230,8 +230,7 @@ class Run:
             "private_bytes": sum(node.private_bytes() for node in nodes),
             "shared_bytes": sum(node.shared_bytes() for node in nodes),
         }
-        if self.observer:
-            stats = self.observer.stats()
+        if stats:
             fills = [
                 it["used_bytes"] / max(it["memory_bytes"], 1) for it in stats["hosts"].values()
             ]

@@ -433,6 +433,42 @@ def test_a_class_that_fails_to_load_keeps_no_value_alive(a, b, module):
     assert isinstance(failure.value.__cause__, ValueError)
 
 
+@pytest.mark.parametrize(
+    "receivers",
+    [
+        "class Thing(Plain):\n def __new__(cls, handle): meddle(handle); return Plain(handle)",
+        "class Thing(Plain):\n def __hash__(self): meddle(self.handle); return 0",
+        "class Box:\n def __setstate__(self, state):\n"
+        "  meddle(state['thing'].handle); vars(self).update(state)",
+        "class Box:\n def __del__(self): done or self.thing.handle.drop()\n"
+        "del Last\n"
+        "def __getattr__(name):\n global Last; Last = Box; raise KeyboardInterrupt",
+    ],
+    ids=["new", "hash", "state", "finalizer"],
+)
+def test_a_class_that_drops_its_handle_and_is_interrupted_leaves_the_message_whole(
+    a, b, module, receivers
+):
+    module.define(
+        "class Plain(typing.NamedTuple): handle: object\n"
+        "class Thing(Plain): pass\nclass Box: pass\nclass Last: pass\ndone = []\n"
+        "def meddle(handle):\n if not done: handle.drop(); raise KeyboardInterrupt"
+    )
+    box = module.Box()
+    with a.put(b"value") as handle:
+        box.thing = module.Thing(handle)
+        is_key = "__hash__" in receivers
+        a.send("b", [{box.thing: 0} if is_key else box, module.Last()])
+    module.define(receivers)
+    with pytest.raises(KeyboardInterrupt):
+        b.recv(timeout=10)
+    module.done.append(True)
+    first, _ = b.recv(timeout=10).body
+    with (next(iter(first)) if is_key else first.thing).handle as handle:
+        assert handle.fetch() == b"value"
+    await_empty(a)
+
+
 def test_more_classes_than_are_remembered_all_arrive(by_message, module):
     for number in range(2500):
         cls = collections.namedtuple(f"Thing{number % 1500}", "number", module="changing")

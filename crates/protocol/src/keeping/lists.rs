@@ -11,7 +11,7 @@ use super::holder_list::HolderList;
 use crate::{
     Flaw, GroupId, Holder, ListUpdate, NodeId, ValueId,
     collections::{
-        ahead::{RUN, read_ahead, run_at},
+        ahead::{read_ahead, run_at},
         dense::DenseTable,
     },
     context::Context,
@@ -81,21 +81,17 @@ impl Lists {
         let adds = update.adds.iter().map(|&(value, holder)| (value, (from, holder)));
         let stand_ins = update.stand_ins.iter().map(|&(v, node)| (v, (node, Holder::StandIn)));
         for (index, (value, entry)) in adds.chain(stand_ins).enumerate() {
-            self.read_ahead(run_at(&update.adds, index));
+            self.read_ahead(from, run_at(&update.adds, index));
             self.add(cx, view, value, entry);
         }
 
         let mut emptied = Vec::new();
-        let mut index = 0;
-        for run in update.deletes.chunk_by(|one, other| one.0 == other.0) {
-            let value = run[0].0;
-            index += run.len();
-            (index - run.len().min(RUN)..index)
-                .for_each(|it| self.read_ahead(run_at(&update.deletes, it)));
+        for (index, &(value, holder)) in update.deletes.iter().enumerate() {
+            self.read_ahead(from, run_at(&update.deletes, index));
             if let Some(lists) = self.lists_as_of(value, view)
                 && lists
                     .get_mut(&value)
-                    .is_some_and(|list| list.remove_all(from, run) && list.is_empty())
+                    .is_some_and(|list| list.remove((from, holder)) && list.is_empty())
             {
                 lists.remove(&value);
                 emptied.push(value);
@@ -187,8 +183,10 @@ impl Lists {
         self.groups.values_mut().for_each(|group| group.unstruck = group.lists.len());
     }
 
-    fn read_ahead(&self, changes: &[(ValueId, Holder)]) {
-        read_ahead(changes.iter().map(|(value, _)| self.list(*value).map(HolderList::sample)));
+    fn read_ahead(&self, from: NodeId, changes: &[(ValueId, Holder)]) {
+        read_ahead(
+            changes.iter().map(|&(value, holder)| Some(self.list(value)?.sample((from, holder)))),
+        );
     }
 }
 

@@ -440,9 +440,9 @@ def test_a_class_that_fails_to_load_keeps_no_value_alive(a, b, module):
         "class Thing(Plain):\n def __hash__(self): meddle(self.handle); return 0",
         "class Box:\n def __setstate__(self, state):\n"
         "  meddle(state['thing'].handle); vars(self).update(state)",
-        "class Box:\n def __del__(self): done or self.thing.handle.drop()\n"
-        "del Last\n"
-        "def __getattr__(name):\n global Last; Last = Box; raise KeyboardInterrupt",
+        "class Box:\n def __del__(self): done == [] and self.thing.handle.drop()\n"
+        "class Last:\n def __getattr__(self, name):\n"
+        "  raise AttributeError if done else KeyboardInterrupt",
     ],
     ids=["new", "hash", "state", "finalizer"],
 )
@@ -454,11 +454,12 @@ def test_a_class_that_drops_its_handle_and_is_interrupted_leaves_the_message_who
         "class Thing(Plain): pass\nclass Box: pass\nclass Last: pass\ndone = []\n"
         "def meddle(handle):\n if not done: handle.drop(); raise KeyboardInterrupt"
     )
-    box = module.Box()
+    box, last = module.Box(), module.Last()
+    last.field = 0
     with a.put(b"value") as handle:
         box.thing = module.Thing(handle)
         is_key = "__hash__" in receivers
-        a.send("b", [{box.thing: 0} if is_key else box, module.Last()])
+        a.send("b", [{box.thing: 0} if is_key else box, last])
     module.define(receivers)
     with pytest.raises(KeyboardInterrupt):
         b.recv(timeout=10)

@@ -4,7 +4,8 @@ integer, parameter, public :: moorings_ok = 0, moorings_expelled = 1, moorings_v
   moorings_unavailable = 3, moorings_not_saved = 4, moorings_store_full = 5, &
   moorings_handle_dropped = 6, moorings_handle_expired = 7, moorings_bad_handle = 8, &
   moorings_peer_gone = 9, moorings_timeout = 10, moorings_refused = 11, &
-  moorings_bad_message = 12, moorings_internal = 13, moorings_not_found = 14
+  moorings_bad_message = 12, moorings_internal = 13, moorings_not_found = 14, &
+  moorings_unconfirmed = 15
 integer, parameter, public :: moorings_id_bytes = 80
 
 integer, parameter :: max_rank = 15

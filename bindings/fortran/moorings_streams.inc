@@ -40,7 +40,7 @@
   end subroutine
 
   !> Adds handles, some text, or both, and returns once that is confirmed. `number` is the item's, or
-  !> -1 for a step that `resume` skips. A timeout for room has added nothing. After any other the
+  !> -1 for a step that `resume` skips. A timeout has added nothing. After moorings_unconfirmed the
   !> append goes on, and moorings_flush_writer confirms it.
   subroutine moorings_append(writer, handles, text, step, number, timeout, stat)
     type(moorings_writer), intent(in) :: writer

@@ -37,6 +37,7 @@ from .errors import (
     StoreFull,
     Timeout,
     Unavailable,
+    Unconfirmed,
     ValueLost,
 )
 
@@ -90,6 +91,7 @@ __all__ = [
     "BlockPlan",
     "Timeout",
     "Unavailable",
+    "Unconfirmed",
     "ValueLost",
     "Worker",
     "WorkerInfo",

@@ -51,6 +51,10 @@ class Timeout(Error, TimeoutError):
     """The call's `timeout` ran out."""
 
 
+class Unconfirmed(Timeout):
+    """An append's time ran out, but it goes on. Call `flush`, and don't repeat it."""
+
+
 class _Unreachable:
     """Holds a second class called `Timeout`, where pickle can find it."""
 

@@ -77,8 +77,9 @@ def test_a_full_stream_names_its_slow_cursor_and_adds_nothing(a, b):
     for n in range(2):
         assert out.append(n) == n
         fast.read(timeout=LONG).done()
-    with pytest.raises(Timeout, match=r"nothing was added.*cursor \"slow\""):
+    with pytest.raises(Timeout, match=r"nothing was added.*cursor \"slow\"") as raised:
         out.append("lost", timeout=3)
+    assert not isinstance(raised.value, moorings.Unconfirmed)
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(out.append, 2)
         slow.read(timeout=LONG).done()

@@ -135,7 +135,7 @@ def test_calls_that_time_out_for_want_of_a_log_take_effect_once(cluster, a, b):
     item, idle = reader.read(timeout=LONG), b.reader("s", cursor="x")
     with paused(leader(cluster).pid):
         for body in "second", "third":
-            with pytest.raises(Timeout, match="The append goes on"):
+            with pytest.raises(moorings.Unconfirmed, match="append goes on"):
                 out.append(body, timeout=0)
         for call in out.flush, idle.read, lambda timeout: item.done(state=1, timeout=timeout):
             with pytest.raises(Timeout):
@@ -165,7 +165,7 @@ def test_a_done_whose_caller_gives_up_goes_on_and_the_next_read_has_its_state(
 def test_no_flush_returns_once_an_append_that_went_on_has_been_refused(cluster, a):
     out = a.writer("s", cursors=["x"])
     out.append("later", step=2)
-    with paused(leader(cluster).pid), pytest.raises(Timeout, match="The append goes on"):
+    with paused(leader(cluster).pid), pytest.raises(moorings.Unconfirmed, match="append goes on"):
         out.append("earlier", step=1, timeout=0)
     for _ in range(2):
         with pytest.raises(Refused, match=r"has yet to be added.*must rise"):
@@ -180,7 +180,7 @@ def test_an_append_that_goes_on_outlasts_doubt(start, connect):
     out, handle = worker.writer("s", cursors=["x"]), worker.put(noise(100_000))
     for node in dead:
         node.kill()
-    with pytest.raises(Timeout, match="The append goes on"):
+    with pytest.raises(moorings.Unconfirmed, match="append goes on"):
         out.append(handle, timeout=0)
     force_recovery(survivor, dead)
     for _ in range(2):

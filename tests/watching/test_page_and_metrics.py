@@ -169,7 +169,7 @@ def test_prometheus_can_read_the_metrics(cluster, a):
     assert third not in metric("handoffs_total")
 
 
-def test_status_ls_why_and_the_metrics_show_a_stream_and_who_holds_it_up(cluster, a):
+def test_every_view_shows_a_stream_and_who_holds_it_up(cluster, a, tmp_path):
     node, handle = cluster.nodes[0], a.put(b"day 0")
     out = a.writer('the "sea"', keep=1, cursors=["fast", "slow"])
     out.append(handle)
@@ -183,7 +183,11 @@ def test_status_ls_why_and_the_metrics_show_a_stream_and_who_holds_it_up(cluster
             shown = command(verb, node=node).stdout
             assert re.search(r'the "sea" +1 +1 +wait +1 +1\n +fast +0 +0 *\n +slow +1 +1', shown)
             assert 'wait for its cursor "slow"' in shown
-        assert out.name in command("why", handle.id, node=node).stdout
+        assert "PUBLISHED AS" not in shown and re.search(r'SIZE\nthe "sea" +\d+ B', shown)
+        assert re.search(r'\nstream .* the "sea"', command("why", handle.id, node=node).stdout)
+        page = words_of(browse(node.page, tmp_path))
+        assert re.search(r'the "sea" ?1 of 1 ?1 \(1 waiting\) ?1 ?slow ?1 ?fast ?0', page), page
+        assert 'stream the "sea"' in page
         families = text_string_to_metric_families(request(node, "/metrics")[1])
         (lags,) = (it.samples for it in families if it.name == "moorings_cursor_lag")
         lags = {(it.labels["stream"], it.labels["cursor"]): it.value for it in lags}

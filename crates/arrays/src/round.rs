@@ -55,7 +55,8 @@ impl Round {
 
 /// Whether a call that fails so is to be carried on.
 pub(super) fn may_pass(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Interrupted)
+    use ErrorKind::{Interrupted, Timeout, Unavailable, Unconfirmed};
+    matches!(error.kind, Timeout | Unconfirmed | Unavailable | Interrupted)
 }
 
 /// Gives any other error inside.

@@ -62,6 +62,8 @@ typedef enum {
   MOORINGS_INTERNAL = 13,
   // Nothing is published under that name.
   MOORINGS_NOT_FOUND = 14,
+  // An append's time ran out, but it goes on. Flush its writer, and don't repeat it.
+  MOORINGS_UNCONFIRMED = 15,
 } moorings_status;
 
 // The type of an array's elements, in this machine's byte order.
@@ -594,7 +596,7 @@ moorings_status moorings_open_writer(moorings_worker worker,
                                      moorings_writer *writer);
 
 // Adds a body, and gives its number once it is confirmed, or -1 for a step that `resume` skips. `step`
-// may be null. A MOORINGS_TIMEOUT for room has added nothing. After any other the append goes on, and
+// may be null. A MOORINGS_TIMEOUT has added nothing. After MOORINGS_UNCONFIRMED the append goes on, and
 // moorings_flush_writer confirms it. The message says which it was.
 moorings_status moorings_append(moorings_writer writer,
                                 const moorings_body *body,

@@ -44,6 +44,8 @@ pub enum moorings_status {
     MOORINGS_INTERNAL = 13,
     /// Nothing is published under that name.
     MOORINGS_NOT_FOUND = 14,
+    /// An append's time ran out, but it goes on. Flush its writer, and don't repeat it.
+    MOORINGS_UNCONFIRMED = 15,
 }
 
 use moorings_status::*;
@@ -73,6 +75,7 @@ impl From<client::Error> for Error {
             ErrorKind::BadHandle => MOORINGS_BAD_HANDLE,
             ErrorKind::PeerGone => MOORINGS_PEER_GONE,
             ErrorKind::Timeout => MOORINGS_TIMEOUT,
+            ErrorKind::Unconfirmed => MOORINGS_UNCONFIRMED,
             ErrorKind::NotFound => MOORINGS_NOT_FOUND,
             ErrorKind::Refused => MOORINGS_REFUSED,
             // No call here can be interrupted.

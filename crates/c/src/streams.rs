@@ -200,7 +200,7 @@ pub(crate) unsafe fn read_terms(terms: Option<&moorings_stream_terms>) -> Result
 }
 
 /// Adds a body, and gives its number once it is confirmed, or -1 for a step that `resume` skips. `step`
-/// may be null. A MOORINGS_TIMEOUT for room has added nothing. After any other the append goes on, and
+/// may be null. A MOORINGS_TIMEOUT has added nothing. After MOORINGS_UNCONFIRMED the append goes on, and
 /// moorings_flush_writer confirms it. The message says which it was.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_append(

@@ -336,7 +336,8 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             let (size, age) = (size(ticket.nbytes), age(ticket.age_s));
             writeln!(out, "{}\t{size}\t{age}", ticket.name.unwrap_or_default())?;
         }
-        Ok(crate::streams::table(out, &inventory.streams)?)
+        crate::streams::table(out, &inventory.streams)?;
+        Ok(crate::streams::sizes(out, &inventory.stream_bytes)?)
     })
 }
 

@@ -1,4 +1,4 @@
-//! Streams, as `status` and `ls` show them.
+//! Streams, as `status`, `ls` and `top` show them.
 
 use std::{
     collections::BTreeMap,
@@ -6,6 +6,8 @@ use std::{
 };
 
 use moorings_daemon::report::StreamStatus;
+
+use crate::words::size;
 
 pub fn table(out: &mut dyn Write, streams: &BTreeMap<String, StreamStatus>) -> io::Result<()> {
     if !streams.is_empty() {
@@ -20,13 +22,28 @@ pub fn table(out: &mut dyn Write, streams: &BTreeMap<String, StreamStatus>) -> i
             writeln!(out, "\t{name}\t{}\t{}\t\t\t\t", cursor.lag, cursor.lent)?;
         }
     }
-    for (name, StreamStatus { waiting_writers, held_up_by, .. }) in streams {
-        if let Some(cursor) = held_up_by {
-            writeln!(
-                out,
-                "\n{waiting_writers} writers of {name:?} wait for its cursor {cursor:?}"
-            )?;
-        }
+    hold_ups(streams).try_for_each(|line| writeln!(out, "\n{line}"))
+}
+
+pub fn sizes(out: &mut dyn Write, bytes: &BTreeMap<String, u64>) -> io::Result<()> {
+    if !bytes.is_empty() {
+        writeln!(out, "\nHELD BY STREAM\tSIZE")?;
     }
-    Ok(())
+    bytes.iter().try_for_each(|(name, nbytes)| writeln!(out, "{name}\t{}", size(*nbytes)))
+}
+
+/// A sentence for each stream whose writers wait for room.
+pub fn hold_ups(streams: &BTreeMap<String, StreamStatus>) -> impl Iterator<Item = String> {
+    streams.iter().filter_map(|(name, StreamStatus { waiting_writers, held_up_by, .. })| {
+        let cursor = held_up_by.as_ref()?;
+        Some(format!("{waiting_writers} writers of {name:?} wait for its cursor {cursor:?}"))
+    })
+}
+
+/// Each cursor with the items that it has yet to do, the furthest behind first.
+pub fn lags(stream: &StreamStatus) -> String {
+    let mut cursors = Vec::from_iter(&stream.cursors);
+    cursors.sort_by_key(|(_, cursor)| std::cmp::Reverse(cursor.lag));
+    Vec::from_iter(cursors.iter().map(|(name, cursor)| format!("{name} ({})", cursor.lag)))
+        .join(", ")
 }

@@ -36,6 +36,7 @@ pub fn kind_of_holder(kind: HolderKind) -> &'static str {
         HolderKind::Ticket => "ticket",
         HolderKind::OpenTicket => "open ticket",
         HolderKind::Published => "published name",
+        HolderKind::Stream => "stream",
         HolderKind::ExpelledHost => "expelled host",
     }
 }

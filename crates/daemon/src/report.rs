@@ -270,6 +270,8 @@ pub struct Inventory {
     pub tickets: Vec<Ticket>,
     pub published: Vec<Ticket>,
     pub streams: BTreeMap<String, StreamStatus>,
+    /// Of the values that each stream's items and states hold.
+    pub stream_bytes: BTreeMap<String, u64>,
     /// The ids of some of the values that [`Status`] counts under the same names.
     pub undescribed: Vec<String>,
     pub unavailable: Vec<String>,
@@ -322,6 +324,8 @@ pub enum HolderKind {
     OpenTicket,
     /// The ticket of a published name.
     Published,
+    /// That of a stream's item, or of a cursor's state.
+    Stream,
     /// Until every host has reported.
     ExpelledHost,
 }

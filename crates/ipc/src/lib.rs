@@ -430,6 +430,8 @@ pub enum FailureKind {
     /// The caller gave up, as on Ctrl-C. A node never says this.
     Interrupted,
     NotFound,
+    /// An append's time ran out, and it goes on. A node never says this.
+    Unconfirmed,
 }
 
 /// The worker that made the put and one that was sent it are told in the same words.

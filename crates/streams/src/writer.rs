@@ -109,7 +109,7 @@ impl Writer {
 
     /// Gives the item's number once it is confirmed, or nothing for a step that `resume` skips.
     ///
-    /// A `Timeout` for room, or behind another thread's call, has added nothing. After any other, or an
+    /// A `Timeout` has added nothing. After `Unconfirmed`, or an
     /// interruption, the append goes on, and [`Self::flush`] confirms it.
     pub fn append(
         &self,
@@ -151,7 +151,7 @@ impl Writer {
             ErrorKind::Timeout | ErrorKind::Unavailable if unsent.is_none() => {
                 let message =
                     format!("{error}. The append goes on: call `flush`, and don't repeat it");
-                Error::new(ErrorKind::Timeout, message)
+                Error::new(ErrorKind::Unconfirmed, message)
             }
             _ => error,
         })

@@ -71,8 +71,8 @@ class Writer(_Writer):
     ) -> int | None:
         """Adds an object, with its handles, and returns its number once it is confirmed.
 
-        It returns None for a step that `resume` skips. A `Timeout` says either "nothing was added",
-        as when there was no room, or "The append goes on", and `flush` then confirms it.
+        It returns None for a step that `resume` skips. After `Unconfirmed` the append goes on, and
+        `flush` confirms it. After any other `Timeout`, as for room, nothing was added.
         """
         number: int | None = self._native.append(obj, step, (timeout, False))
         return number

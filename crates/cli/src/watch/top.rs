@@ -117,10 +117,11 @@ impl Screen {
         let Snapshot { status, values, tickets, .. } = &self.snapshot;
         let heading = self.heading();
         let height = |rows: usize| rows.min(usize::from(frame.area().height) / 3) as u16 + 2;
-        let [top, hosts, largest, holders, oldest, keys] =
+        let [top, hosts, streams, largest, holders, oldest, keys] =
             frame.area().layout(&Layout::vertical([
                 Length(heading.height() as u16),
                 Max(height(status.hosts.len())),
+                Max(if status.streams.is_empty() { 0 } else { height(status.streams.len()) }),
                 Max(height(values.len())),
                 Min(3),
                 Max(if tickets.is_empty() { 0 } else { height(tickets.len().min(3)) }),
@@ -128,6 +129,7 @@ impl Screen {
             ]));
         frame.render_widget(heading, top);
         frame.render_widget(self.hosts(hosts), hosts);
+        frame.render_widget(self.streams(streams), streams);
         self.draw_values(frame, largest);
         if let Some(value) = values.get(self.chosen) {
             frame.render_widget(holders_of(value, holders), holders);
@@ -177,6 +179,33 @@ impl Screen {
             (HISTORY_HEADING, Length(HISTORY_SAMPLES as u16)),
         ];
         table("Hosts, fullest first".into(), columns, rows, area)
+    }
+
+    fn streams(&self, area: Rect) -> Table<'static> {
+        let mut streams = Vec::from_iter(&self.snapshot.status.streams);
+        streams.sort_by_key(|(_, stream)| Reverse((stream.waiting_writers, stream.items)));
+        let rows = streams.into_iter().map(|(name, stream)| {
+            let keep = stream.keep.map(|keep| format!(" of {keep}")).unwrap_or_default();
+            let [writers, waiting, readers] =
+                [stream.writers, stream.waiting_writers, stream.readers].map(|it| it.to_string());
+            [
+                name.clone(),
+                format!("{}{keep}", stream.items),
+                writers,
+                waiting,
+                readers,
+                crate::streams::lags(stream),
+            ]
+        });
+        let columns = [
+            ("STREAM", Fill(1)),
+            ("ITEMS", Length(8)),
+            ("WRITERS", Length(7)),
+            ("WAITING", Length(7)),
+            ("READERS", Length(7)),
+            ("CURSORS (LAG)", Fill(2)),
+        ];
+        table("Streams".into(), columns, rows, area)
     }
 
     fn draw_values(&self, frame: &mut Frame, area: Rect) {

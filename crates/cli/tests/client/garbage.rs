@@ -17,7 +17,10 @@ use moorings_daemon::report::{Inventory, Status};
 use moorings_ipc::{Call, Hello, PublishedCall, Purpose, Request, VERSION, frame};
 use moorings_protocol::{
     CallId, ClusterId, GroupId, Handle, Message, NodeId, Slab, Ticket, TicketId, TicketKind,
-    ValueId, wire,
+    ValueId,
+    meaning::{Part, StreamImage},
+    streams::{self, Object, Request as Ask, Terms},
+    wire,
 };
 use moorings_transport::{Config, Event, Peer, Route, Transport};
 
@@ -409,4 +412,146 @@ fn in_a_call_about_a_published_name() {
     assert_holds(&handles[0], b"tide");
     assert_eq!(honest.published("", Wait::FOREVER).unwrap(), ["state"]);
     assert!(honest.unpublish("state", Wait::FOREVER).unwrap());
+}
+
+/// Honest parties of the stream that is named must lose nothing by it.
+fn with_an_honest_stream(attack: impl FnOnce(&Cluster)) {
+    let cluster = Cluster::start(2, &[]);
+    let honest = cluster.worker(0, "honest");
+    let terms = Terms { cursors: vec!["honest".into()], ..Terms::default() };
+    let writer = moorings_streams::Writer::open(&honest, "s", &terms, patient()).unwrap();
+    writer.append(b"first", &[&put(&honest, b"tide")], None, patient()).unwrap();
+    attack(&cluster);
+    let other = cluster.worker(1, "reader");
+    let reader = moorings_streams::Reader::open(&other, "s", Some("honest"), 1, patient()).unwrap();
+    let contents = reader.read(patient()).unwrap().unwrap().contents(patient()).unwrap();
+    assert_eq!(contents.payload(), b"first");
+    assert_holds(&contents.hold_all(patient()).unwrap()[0], b"tide");
+    for name in honest.published("", patient()).unwrap() {
+        honest.unpublish(&name, patient()).unwrap();
+    }
+    [honest, other].iter().for_each(|worker| worker.close(patient()).unwrap());
+    cluster.await_empty();
+}
+
+fn about_a_stream(party: u64, request: Ask, handles: &[Handle]) -> Call {
+    Call::Stream(Box::new(streams::Call::Ask { party, request, handles: handles.into() }))
+}
+
+fn open_writer(name: &str, terms: Terms) -> Ask {
+    Ask::OpenWriter { name: name.into(), terms, is_named: false }
+}
+
+#[test]
+fn in_a_call_about_a_stream() {
+    let forged = Handle { value: ValueId::new(GroupId(3), 7), size: 1, is_body: false };
+    let inline = |len| Object::Inline(vec![0; len].into());
+    let append =
+        |object, handles: &[_]| about_a_stream(1, Ask::Append { object, step: None }, handles);
+    let open = |name, terms| about_a_stream(2, open_writer(name, terms), &[]);
+    let cursors = |cursors| Terms { cursors, ..Terms::default() };
+    let long_state = Some(inline(streams::MAX_INLINE_BYTES + 1));
+    let calls = [
+        append(Object::Value(forged), &[forged]),
+        append(Object::Value(forged), &[]),
+        append(inline(1), &[]),
+        about_a_stream(1, Ask::Done { loan: 1, state: long_state }, &[]),
+        about_a_stream(1, Ask::Done { loan: 1, state: Some(Object::Value(forged)) }, &[]),
+        about_a_stream(1, Ask::Close, &[forged]),
+        open("", Terms::default()),
+        open("s", Terms { keep: 0, ..Terms::default() }),
+        open("s", cursors(vec!["x".repeat(1000)])),
+        open("s", cursors((0..=streams::MAX_CURSORS).map(|it| it.to_string()).collect())),
+    ];
+    with_an_honest_stream(|cluster| {
+        for call in calls {
+            let mut vandal = Vandal::attach(&cluster.address(1));
+            let open = about_a_stream(1, open_writer("s", Terms::default()), &[]);
+            vandal.ask(&[Request::Call(CallId(1), open), Request::Call(CallId(2), call)]);
+            assert_shut_out(vandal);
+        }
+    });
+}
+
+/// The table applies these on every node, so none may panic it.
+#[test]
+fn in_calls_about_a_stream_that_are_out_of_turn() {
+    with_an_honest_stream(|cluster| {
+        let random = &mut Rng::with_seed(setting("GARBAGE_SEED", 1));
+        let mut vandal = Vandal::attach(&cluster.address(1));
+        let bytes = b"junk".to_vec().into();
+        let put = Call::PutBytes { bytes, site: String::new(), to: Vec::new() };
+        vandal.ask(&[Request::Call(CallId(1), put)]);
+        let began = Instant::now();
+        let own = loop {
+            assert!(began.elapsed() < CLOSED_WITHIN, "the put got no answer");
+            let Some(own) = vandal.handles().pop() else { continue };
+            break own;
+        };
+        for id in (2..3000).map(CallId) {
+            let (party, number) =
+                (random.u64(..6), [0, 1, 2, 3, id.0, u64::MAX][random.usize(..6)]);
+            let (name, cursor) =
+                (["s", "t"][random.usize(..2)], random.bool().then(|| "x".to_owned()));
+            let ask = |request| about_a_stream(party, request, &[]);
+            let call = match random.u8(..16) {
+                0 | 1 => {
+                    let (is_team, resume) = (random.bool(), random.bool());
+                    let cursors = cursor.into_iter().collect();
+                    ask(open_writer(name, Terms { is_team, resume, cursors, ..Terms::default() }))
+                }
+                2 | 3 => ask(Ask::OpenReader {
+                    name: name.into(),
+                    cursor,
+                    hold: number as u32,
+                    is_named: false,
+                }),
+                4 | 5 => {
+                    let step = random.bool().then_some(number as i64);
+                    about_a_stream(party, Ask::Append { object: Object::Value(own), step }, &[own])
+                }
+                6 | 7 => ask(Ask::Read { read: number, told: number }),
+                8 => about_a_stream(
+                    party,
+                    Ask::Done { loan: number, state: Some(Object::Value(own)) },
+                    &[own],
+                ),
+                9 => ask(Ask::Done { loan: number, state: None }),
+                10 => ask([Ask::Unread(number), Ask::GiveBack(number)][random.usize(..2)].clone()),
+                11 => ask([Ask::Withdraw, Ask::Close, Ask::Abort][random.usize(..3)].clone()),
+                12 => ask(Ask::RemoveCursor {
+                    name: name.into(),
+                    cursor: "x".into(),
+                    is_named: false,
+                }),
+                13 => Call::Stream(Box::new(streams::Call::Await { party })),
+                14 => Call::Stream(Box::new(streams::Call::Confirm(Handle {
+                    value: ValueId::new(GroupId(number as _), 7),
+                    ..own
+                }))),
+                _ => {
+                    let image = StreamImage { appended: number, ..StreamImage::default() };
+                    let (part, handles) = match random.bool() {
+                        true => (Part::Stream(image.into()), vec![]),
+                        false => (Part::OfStream(number as usize), vec![own]),
+                    };
+                    let (name, count) = (name.into(), random.usize(..3));
+                    Call::Published(PublishedCall::OneOfSet {
+                        name,
+                        part,
+                        handles,
+                        count,
+                        by: None,
+                    })
+                }
+            };
+            vandal.ask(&[Request::Call(id, call)]);
+            // Each of these waits for the log, so that the calls meet many states.
+            if id.0 % 20 == 0 {
+                vandal.handles();
+                cluster.worker(1, &format!("witness-{}", id.0)).close(patient()).unwrap();
+            }
+        }
+        assert!(!vandal.is_shut_out(), "no correct library asks these, but they are well formed");
+    });
 }

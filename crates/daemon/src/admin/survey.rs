@@ -1,10 +1,15 @@
 //! What one node can say of itself when an operator's question is put to the cluster.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use moorings_protocol::{
     Description, Health, Holder, Host, Missing, Node, NodeId, TicketId, Time, Traffic, ValueId,
-    View, WorkerId,
+    View, WorkerId, table::streams::Streams,
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
@@ -97,7 +102,9 @@ pub fn answer(
     }
     let node = host.node()?;
     let part = node.description(&[]);
-    let survey = Survey { node, part, health: host.health(), workers, copies, transport, now };
+    let streams = host.table()?.published.streams();
+    let survey =
+        Survey { node, streams, part, health: host.health(), workers, copies, transport, now };
     match *question {
         Question::Survey { ref topic, ref missing, ref common, .. } => {
             let part = Description { node, view: common.as_deref().unwrap_or(part.view), missing };
@@ -143,6 +150,7 @@ impl Tally<'_> {
 
 struct Survey<'a> {
     node: &'a Node,
+    streams: &'a Streams,
     health: &'a Health,
     workers: &'a Workers,
     copies: &'a Copies,
@@ -252,7 +260,10 @@ impl Survey<'_> {
     }
 
     fn inventory(&self, limit: usize) -> Inventory {
-        let mut all = self.tickets();
+        let (mut all, mut stream_bytes) = (self.tickets(), BTreeMap::<String, u64>::new());
+        for Tally { name, nbytes, .. } in all.extract_if(.., |it| self.is_stream(it.name)) {
+            *stream_bytes.entry(name.unwrap_or_default().into()).or_default() += nbytes;
+        }
         all.sort_unstable_by_key(|ticket| (Reverse(ticket.age), ticket.id));
         let oldest = |is_published| {
             let chosen = all.iter().filter(|ticket| ticket.name.is_some() == is_published);
@@ -263,6 +274,7 @@ impl Survey<'_> {
             values,
             tickets: oldest(false),
             published: oldest(true),
+            stream_bytes,
             ..Inventory::default()
         }
     }
@@ -274,10 +286,14 @@ impl Survey<'_> {
 
     fn tickets_after(&self, after: Option<TicketId>) -> Inventory {
         let mut later = self.tickets();
-        later.retain(|ticket| Some(ticket.id) > after);
+        later.retain(|ticket| Some(ticket.id) > after && !self.is_stream(ticket.name));
         later.sort_unstable_by_key(|ticket| ticket.id);
         let page = page_of(later.chunk_by(|one, other| one.id == other.id));
         Inventory { tickets: page.into_iter().map(Tally::report).collect(), ..Inventory::default() }
+    }
+
+    fn is_stream(&self, name: Option<&str>) -> bool {
+        name.is_some_and(|name| self.streams.get(name).is_some())
     }
 
     fn tickets(&self) -> Vec<Tally<'_>> {
@@ -312,7 +328,11 @@ impl Survey<'_> {
         });
         let open = (listing.open_tickets.iter()).map(|(id, age)| {
             let name = node.published_name(value, *id).map(String::from);
-            let kind = if name.is_some() { HolderKind::Published } else { HolderKind::OpenTicket };
+            let kind = match name.as_deref() {
+                None => HolderKind::OpenTicket,
+                name if self.is_stream(name) => HolderKind::Stream,
+                Some(_) => HolderKind::Published,
+            };
             Holding { name, ..holding(node, kind, id.to_string(), node.id(), *age) }
         });
         let mut holders: Vec<Holding> = listed.chain(open).collect();

@@ -107,6 +107,15 @@ impl Judge {
         self.items.iter_mut().for_each(|item| _ = item.to_do.remove(cursor));
     }
 
+    /// Each old ticket comes with the one that takes its place.
+    pub fn reloaded(&mut self, tickets: &[(TicketId, TicketId)]) {
+        (self.writers, self.readers, self.gone) = Default::default();
+        let states = self.cursors.values_mut().flat_map(|cursor| &mut cursor.states);
+        for ticket in self.items.iter_mut().map(|item| &mut item.ticket).chain(states) {
+            *ticket = tickets.iter().find(|(old, _)| old == ticket).map_or(*ticket, |it| it.1);
+        }
+    }
+
     pub fn doubted(&mut self) {
         self.was_in_doubt = true;
         for reader in self.readers.values_mut() {

@@ -13,11 +13,12 @@ use std::{
 };
 
 use moorings_protocol::{
-    Change, ClusterId, Flaw, NodeId, TicketId, WorkerId,
+    Change, ClusterId, Flaw, GroupId, Handle, NodeId, TicketId, ValueId, WorkerId,
+    meaning::Meaning,
     streams::{Answer, Object, Refusal, Request, Terms, WhenFull},
     table::{
         self, Batch, Difference, Entry, Loss, Table, names,
-        published::{Effect, Op, OpResult, PublishedTicket},
+        published::{Effect, Op, OpResult, PublishedTicket, Restored},
         streams::Party,
     },
 };
@@ -55,7 +56,7 @@ pub struct StreamBudget {
     pub deaths: u8,
     /// Giving an item back, and giving up a read or an append.
     pub regrets: u8,
-    /// Removing a cursor or the stream, and a recovery that leaves the table in doubt.
+    /// Removing a cursor or the stream, loading a save of it, and a recovery that leaves the table in doubt.
     pub upsets: u8,
 }
 
@@ -97,6 +98,8 @@ pub enum StreamStep {
     TakeName(usize),
     RemoveCursor,
     Unpublish,
+    /// A save, and at once a load of that.
+    Reload,
     Doubt,
     Accept,
 }
@@ -137,7 +140,10 @@ impl Streams {
             // A party that closes ends its part, so that is drawn again as a rule.
             let is_last = |it: &StreamStep| {
                 use StreamStep::*;
-                matches!(it, Close(_) | Die(_) | Expel(_) | TakeName(_) | Unpublish | RemoveCursor)
+                matches!(
+                    it,
+                    Close(_) | Die(_) | Expel(_) | TakeName(_) | Unpublish | Reload | RemoveCursor
+                )
             };
             while let all @ [_, ..] = &[model.owed_steps(), model.optional_steps()].concat()[..] {
                 let draws = (0..4).map(|_| all[rng.usize(..all.len())]);
@@ -174,6 +180,36 @@ impl Streams {
         self.submit(worker.node, table::Op::Name(claim))
     }
 
+    fn intend(&mut self, node: NodeId) -> TicketId {
+        self.tickets += 1;
+        let id = TicketId { maker: WorkerId { node, index: 0 }, serial: self.tickets };
+        let ticket = PublishedTicket { id, groups: BTreeSet::new() };
+        self.submit(node, table::Op::Published(Op::Intend { name: NAME.into(), ticket }));
+        id
+    }
+
+    fn reload(&mut self) -> Result<Vec<table::Effect>, Violation> {
+        self.left.upsets -= 1;
+        let Some((name, Meaning { stream: Some(image), objects })) =
+            self.table.published.meanings("").pop()
+        else {
+            return Ok(Vec::new());
+        };
+        if !image.is_sound() || image.object_count() != objects.len() {
+            return Err(format!("a load would refuse {image:?}"));
+        }
+        let (node, old) = (self.bystander().worker.node, objects.iter().filter_map(|it| it.1));
+        let tickets = Vec::from_iter(old.map(|old| (old, self.intend(node))));
+        self.judge.reloaded(&tickets);
+        let body = Handle { value: ValueId::new(GroupId(0), 0), size: 0, is_body: false };
+        let objects = tickets.iter().map(|(_, new)| (*new, body)).collect();
+        let streams = vec![Restored { name, image, objects }];
+        Ok(self.submit(
+            node,
+            table::Op::Published(Op::CommitAll { intents: Vec::new(), streams, by: None }),
+        ))
+    }
+
     /// With a new ticket, if the request has an object. One that the stream leaves is ended.
     fn ask(
         &mut self,
@@ -181,13 +217,7 @@ impl Streams {
         request: Request,
     ) -> (Answer, Option<TicketId>, Vec<table::Effect>) {
         let node = party.worker.node;
-        let intent = request.object().map(|_| {
-            self.tickets += 1;
-            let id = TicketId { maker: WorkerId { node, index: 0 }, serial: self.tickets };
-            let ticket = PublishedTicket { id, groups: BTreeSet::new() };
-            self.submit(node, table::Op::Published(Op::Intend { name: NAME.into(), ticket }));
-            id
-        });
+        let intent = request.object().map(|_| self.intend(node));
         let effects =
             self.submit(node, table::Op::Published(Op::Stream { party, request, intent }));
         let table::OpResult::Published(OpResult::Stream { answer, has_taken }) =
@@ -364,6 +394,7 @@ impl Streams {
                 let remove = Op::Remove { name: NAME.into(), by: None };
                 self.submit(self.bystander().worker.node, table::Op::Published(remove))
             }
+            StreamStep::Reload => self.reload()?,
             StreamStep::Doubt => {
                 self.left.upsets -= 1;
                 self.judge.doubted();
@@ -420,7 +451,9 @@ impl Model for Streams {
                 offer(left.deaths > 0, death(index));
             }
         }
-        for upset in [StreamStep::RemoveCursor, StreamStep::Unpublish, StreamStep::Doubt] {
+        for upset in
+            [StreamStep::RemoveCursor, StreamStep::Unpublish, StreamStep::Reload, StreamStep::Doubt]
+        {
             offer(left.upsets > 0 && !self.table.is_in_doubt, upset);
         }
         steps

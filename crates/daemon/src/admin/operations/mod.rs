@@ -421,7 +421,11 @@ impl<'a> Cluster<'a> {
         let [unavailable_names, lost_names] = [&surveyed.unavailable, &surveyed.lost]
             .map(|held| held.names.iter().take(limit).cloned().collect());
         let (mut values, mut tickets, mut published) = (Vec::new(), Vec::new(), Vec::new());
+        let mut stream_bytes = BTreeMap::new();
         for part in surveyed.findings.into_values() {
+            for (name, nbytes) in part.stream_bytes {
+                *stream_bytes.entry(name).or_default() += nbytes;
+            }
             values.extend(part.values);
             tickets.extend(part.tickets);
             published.extend(part.published);
@@ -437,6 +441,7 @@ impl<'a> Cluster<'a> {
             values,
             tickets,
             published,
+            stream_bytes,
             streams: self.inbox.ask(Input::Streams).unwrap_or_default(),
             undescribed,
             unavailable,
@@ -545,8 +550,10 @@ impl<'a> Cluster<'a> {
     ) -> bool {
         let mut have_all_answered = missing.is_empty();
         let is_on = |holder: &Holding, node: NodeId| {
-            !matches!(holder.kind, HolderKind::OpenTicket | HolderKind::Published)
-                && holder.host == node.to_string()
+            !matches!(
+                holder.kind,
+                HolderKind::OpenTicket | HolderKind::Published | HolderKind::Stream
+            ) && holder.host == node.to_string()
         };
         let nodes = self.view.members.keys().copied().filter(|node| !is_missing(missing, *node));
         let nodes = nodes.filter(|node| {

@@ -262,7 +262,7 @@ impl Transport {
         let most = cores.clamp(2, 8);
         let crews = [Crew::start("transport", most)?, Crew::start("transport-long", most)?];
         let long = Threads::start("transport-rest", cores.clamp(2, 4))?;
-        let control = Threads::start("transport-log", 1)?;
+        let control = Threads::start("control", 1)?;
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -552,6 +552,12 @@ impl Transport {
         control::send(&self.shared, to, packet);
     }
 
+    /// Runs the task on the one thread that reads and writes the log's connections. So a packet wakes no
+    /// other thread on its way to the task, or from it.
+    pub fn run_beside_control(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.shared.control_runtime.spawn(task);
+    }
+
     /// While the log shows that a peer has stopped renewing its lease, no other path to it is looked for.
     pub fn set_lapsed(&self, peer: NodeId, has_lapsed: bool) {
         if let Some(membership) =
@@ -657,12 +663,18 @@ struct Threads {
 }
 
 impl Threads {
-    fn start(name: &str, count: usize) -> io::Result<Self> {
+    fn start(name: &'static str, count: usize) -> io::Result<Self> {
         const FOR_EVER: Duration = Duration::from_secs(1 << 32);
         const MOST_BLOCKING: usize = 64;
         let mut builder = runtime::Builder::new_multi_thread();
         builder.thread_keep_alive(FOR_EVER).max_blocking_threads(MOST_BLOCKING);
-        let runtime = builder.worker_threads(count).thread_name(name).enable_all().build()?;
+        // The workers are started first.
+        let started = AtomicU64::default();
+        builder.thread_name_fn(move || {
+            let is_worker = started.fetch_add(1, Ordering::Relaxed) < count as u64;
+            if is_worker { name } else { "transport-wait" }.into()
+        });
+        let runtime = builder.worker_threads(count).enable_all().build()?;
         runtime.spawn_blocking(|| ());
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }

@@ -1,6 +1,6 @@
 //! This node's part in the cluster's log: a thread that runs [`Control`], and the way to reach it.
 //!
-//! It has a thread of its own, so that a busy loop delays no vote. All its decisions are `Control`'s.
+//! It shares a thread only with the log's connections, so that a busy loop delays no vote. All its decisions are `Control`'s.
 
 mod last_cluster;
 mod latest_members;
@@ -27,6 +27,7 @@ use moorings_protocol::{
 };
 use moorings_shm::boottime;
 use moorings_transport::{ControlEvent, Transport};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use self::latest_members::LatestMembersFile;
 pub use self::{
@@ -61,7 +62,7 @@ pub enum News {
 /// The way to reach the thread.
 #[derive(Clone)]
 pub struct Log {
-    orders: mpsc::Sender<Order>,
+    orders: UnboundedSender<Order>,
     standing: Arc<Mutex<Standing>>,
     is_frozen: Arc<AtomicBool>,
 }
@@ -69,12 +70,12 @@ pub struct Log {
 /// A [`Log`] whose thread has yet to start. The transport needs the one, and the thread the transport.
 pub struct Unstarted {
     pub log: Log,
-    orders: mpsc::Receiver<Order>,
+    orders: UnboundedReceiver<Order>,
 }
 
 impl Unstarted {
     pub fn new() -> Self {
-        let (sender, orders) = mpsc::channel();
+        let (sender, orders) = unbounded_channel();
         Self {
             log: Log { orders: sender, standing: Arc::default(), is_frozen: Arc::default() },
             orders,
@@ -113,16 +114,15 @@ impl Unstarted {
             seeds,
             outlived,
             (last_cluster, members_file),
-            transport,
+            transport.clone(),
             Box::new(tell),
             &self.log,
         );
         let folder_lock = notes.lock_folder();
-        let run = move || {
+        transport.run_beside_control(async move {
             let _kept = folder_lock;
-            driver.run(self.orders);
-        };
-        std::thread::Builder::new().name("control".into()).spawn(run)?;
+            driver.run(self.orders).await;
+        });
         Ok(self.log)
     }
 }

@@ -1,12 +1,13 @@
-//! The thread: it gives `Control` packets and the time, and carries out what that asks for.
+//! The thread's task: it gives `Control` packets and the time, and carries out what that asks for.
 //!
 //! Every node applies the same entries, so a panic here would come on them all, and end every store.
-//! It therefore ends only this thread. The node's lease then runs out, as if it had been cut off.
+//! It therefore ends only this task. The node's lease then runs out, as if it had been cut off.
 
 use std::{
     cell::Cell,
     collections::{BTreeMap, HashMap},
     panic::{AssertUnwindSafe, catch_unwind},
+    pin::pin,
     sync::{Arc, Mutex, mpsc},
     time::Duration,
 };
@@ -15,6 +16,11 @@ use moorings_control::{Config, Control, Halt, Output, Route};
 use moorings_protocol::table::Table;
 use moorings_shm::{READ_AWAKE_TIME_EVERY, boottime};
 use moorings_transport::{self as transport, ControlEvent, DialFailure, Transport};
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    task::yield_now,
+    time::{Instant, sleep},
+};
 use tracing::{error, info, warn};
 
 use super::{
@@ -24,6 +30,9 @@ use crate::control::News;
 
 /// Taken between two polls, so that a flood of packets holds up no timer.
 const MOST_ORDERS: usize = 256;
+
+/// The runtime's timers are no finer.
+const ALARM_GRAIN: Duration = Duration::from_millis(1);
 
 const WARN_OF_NO_CLUSTER_AFTER: Duration = Duration::from_secs(3);
 
@@ -103,32 +112,53 @@ impl Driver {
         }
     }
 
-    pub(super) fn run(mut self, orders: mpsc::Receiver<Order>) {
-        IS_CONTROL.set(true);
+    pub(super) async fn run(mut self, mut orders: UnboundedReceiver<Order>) {
         moorings_shm::ask_for_short_turns();
-        if catch_unwind(AssertUnwindSafe(|| self.take_turns(&orders))).is_err() {
-            self.announce(Standing { has_failed: true, ..self.last.clone() });
-        }
-    }
-
-    fn take_turns(&mut self, orders: &mpsc::Receiver<Order>) {
-        self.note_status();
         let mut warn_at = Some(boottime() + WARN_OF_NO_CLUSTER_AFTER);
-        loop {
-            self.poll();
+        let mut alarm = pin!(sleep(Duration::ZERO));
+        let mut rest = self.survive(|it| {
+            it.note_status();
+            it.take_turn(std::iter::empty())
+        });
+        while let Some(longest) = rest {
             if warn_at.take_if(|at| *at <= boottime()).is_some() && !self.last.status.has_cluster {
                 self.last.trouble().inspect(|trouble| warn!("{trouble}"));
             }
-            // The wait does not count a suspension of the machine, and the timer does.
-            let rest = self.control.next_timer().saturating_sub(boottime());
-            let first = match orders.recv_timeout(rest.min(READ_AWAKE_TIME_EVERY)) {
-                Err(mpsc::RecvTimeoutError::Disconnected) => return,
-                first => first.ok(),
-            };
-            for order in first.into_iter().chain(orders.try_iter()).take(MOST_ORDERS) {
-                self.obey(order);
+            // Setting an alarm can take a system call, and one that rings early does no harm.
+            let due = Instant::now() + longest;
+            if alarm.is_elapsed() || due + ALARM_GRAIN < alarm.deadline() {
+                alarm.as_mut().reset(due);
             }
+            let first = tokio::select! {
+                biased;
+                first = orders.recv() => first,
+                () = &mut alarm, if !longest.is_zero() => None,
+                () = async {}, if longest.is_zero() => None,
+            };
+            // The connections first write what the last turn sent, and read all that has come.
+            yield_now().await;
+            let more = std::iter::from_fn(|| orders.try_recv().ok());
+            rest = self.survive(|it| it.take_turn(first.into_iter().chain(more)));
         }
+    }
+
+    /// Gives nothing after a panic.
+    fn survive<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        IS_CONTROL.set(true);
+        let outcome = catch_unwind(AssertUnwindSafe(|| work(self))).ok();
+        if outcome.is_none() {
+            self.announce(Standing { has_failed: true, ..self.last.clone() });
+        }
+        IS_CONTROL.set(false);
+        outcome
+    }
+
+    /// Says how long it may then wait for an order.
+    fn take_turn(&mut self, orders: impl Iterator<Item = Order>) -> Duration {
+        orders.take(MOST_ORDERS).for_each(|order| self.obey(order));
+        self.poll();
+        // The wait does not count a suspension of the machine, and the timer does.
+        self.control.next_timer().saturating_sub(boottime()).min(READ_AWAKE_TIME_EVERY)
     }
 
     fn obey(&mut self, order: Order) {

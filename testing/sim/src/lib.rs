@@ -3,10 +3,12 @@
 //! - [`cluster`] plays everything around the protocol: time, the network, the log and bytes.
 //! - [`trial`] draws a load and faults from a seed, and has an oracle judge every step.
 //! - [`load`] runs a steady load at full size, and counts what it costs.
+//! - [`queue`] has workers write and read streams, with a judge and faults of its own.
 
 pub mod cluster;
 pub mod load;
 mod oracle;
+pub mod queue;
 pub mod trial;
 
 use std::time::Duration;

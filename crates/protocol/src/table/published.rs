@@ -20,7 +20,7 @@ use super::{
     streams::{self, Aftermath, Kept, Party, Streams},
 };
 use crate::{
-    Flaw, GroupId, Handle, NodeId, Settings, TicketId, WorkerId,
+    GroupId, Handle, NodeId, Settings, TicketId, WorkerId,
     meaning::{Meaning, StreamImage},
     streams::{Answer, Object, Refusal, Request},
 };
@@ -35,8 +35,8 @@ pub struct Published {
     /// What the cluster remembers of the saves that its names came from. Only clients know their meaning.
     marks: BTreeMap<String, u64>,
     streams: Streams,
-    #[serde(skip)]
-    flaw: Option<Flaw>,
+    /// A place in [`streams::FLAWS`]. It is in a snapshot too, or the tables would differ.
+    flaw: Option<usize>,
 }
 
 /// Enough to end a ticket, and short however many values it holds.
@@ -139,7 +139,7 @@ pub enum Effect {
 impl Published {
     pub(super) fn new(settings: &Settings) -> Self {
         Self {
-            flaw: streams::FLAWS.into_iter().find(|flaw| settings.has(*flaw)),
+            flaw: streams::FLAWS.into_iter().position(|flaw| settings.has(flaw)),
             ..Self::default()
         }
     }
@@ -358,7 +358,8 @@ impl Published {
         effects: &mut Vec<super::Effect>,
         change: impl FnOnce(&mut Streams, &mut Aftermath) -> T,
     ) -> T {
-        let mut after = Aftermath { flaw: self.flaw, ..Aftermath::default() };
+        let flaw = self.flaw.and_then(|place| streams::FLAWS.get(place).copied());
+        let mut after = Aftermath { flaw, ..Aftermath::default() };
         let outcome = change(&mut self.streams, &mut after);
         let discarded = by.iter().flat_map(|by| after.discards.iter().map(|it| (it.1.id, *by)));
         let news = after.answered.into_iter().map(|party| Effect::Answered(party, by));

@@ -39,6 +39,8 @@ pub struct Log {
     /// Until then, each packet is lost, or held up for long, with the chance below.
     pub failing_until: Time,
     pub failure_chance: f64,
+    /// What sending takes of a process's thread for the log: so long for each packet, and its bytes at this rate.
+    pub sending: (Duration, f64),
     /// The size of all the packets that have been sent.
     pub bytes_sent: u64,
     /// Of the operator's commands.
@@ -69,6 +71,8 @@ struct Place {
     latest_members: Option<LatestMembers>,
     clock_ahead: Duration,
     poll_at: Time,
+    /// It is still sending, so it polls no sooner.
+    busy_until: Time,
     /// When its host gets the last thing that it has been given.
     fed_at: Time,
     /// Only an arbiter's. A machine has its own.
@@ -94,6 +98,7 @@ impl Log {
             voters,
             failing_until: Time::ZERO,
             failure_chance: 0.0,
+            sending: (Duration::ZERO, f64::INFINITY),
             bytes_sent: 0,
             outcomes: Vec::new(),
             table: None,
@@ -357,6 +362,11 @@ impl Cluster {
                 return self.poll_control_at(place, now);
             }
             None if it.poll_at > now => return,
+            None if it.busy_until > now => {
+                let until = it.busy_until;
+                it.poll_at = Time::MAX;
+                return self.poll_control_at(place, until);
+            }
             None => it.poll_at = Time::MAX,
         }
         let outputs = control.poll(now + it.clock_ahead);
@@ -409,7 +419,12 @@ impl Cluster {
         {
             return;
         }
-        let mut at = self.now + self.latency();
+        let (each, bytes_per_s) = self.log.sending;
+        let busy_until = &mut self.log.places[from].busy_until;
+        *busy_until = self.now.max(*busy_until)
+            + each
+            + Duration::from_secs_f64(bytes.len() as f64 / bytes_per_s);
+        let mut at = *busy_until + self.latency();
         let Log { failing_until, failure_chance, .. } = self.log;
         if failing_until > self.now && self.rng.f64() < failure_chance {
             if self.rng.u8(..4) > 0 {

@@ -9,6 +9,7 @@ mod calls;
 mod flows;
 mod log;
 mod network;
+mod streams;
 mod word_of_damage;
 
 use std::{
@@ -22,6 +23,8 @@ use moorings_protocol::{
     CallId, Change, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile, Settings,
     Silence, TicketId, Time, ValueId, View, WorkerId,
     calls::{CallKey, put_calls::Failure},
+    published,
+    streams::Reply,
     table::FromLog,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -41,6 +44,8 @@ const REJOIN_BITS: u32 = 16;
 pub enum Notice {
     /// For a worker: a delivery, the end of a call, or back-pressure. A fetch comes with its bytes.
     ForWorker(Event, Option<Tag>),
+    /// The reply to a call about a stream.
+    Stream(CallKey, Box<Result<Reply, published::Failure>>),
     /// A put has failed though its worker was still waiting. The end of its call comes next.
     GaveUp {
         worker: WorkerId,
@@ -146,6 +151,8 @@ pub struct Cluster {
     pub waits_for_room: u64,
     /// Whether they also do a daemon's chores for calls, which [`Self::put`] needs.
     pub has_calls: bool,
+    /// Whether they also drive streams, which [`Self::call_stream`] needs.
+    pub has_streams: bool,
     /// How often a put has given its room to another host's.
     pub given_way: u64,
     /// Whether a node is told of a repair that gets no bytes.
@@ -213,6 +220,7 @@ pub struct Process {
     peers: FxHashMap<NodeId, network::Peer>,
     rooms: Option<admission::Rooms>,
     calls: calls::Calls,
+    streams: Option<streams::Streams>,
 }
 
 #[derive(Default)]
@@ -257,6 +265,7 @@ impl Cluster {
             has_admission: false,
             waits_for_room: 0,
             has_calls: false,
+            has_streams: false,
             given_way: 0,
             flows: Vec::new(),
             reports_stalls: false,
@@ -447,6 +456,7 @@ impl Cluster {
     pub fn remove_worker(&mut self, machine: usize, worker: WorkerId) {
         let process = self.process(machine);
         process.hearts.remove(&worker);
+        process.release_streams(worker);
         self.dismiss(machine, worker);
         self.settle(machine);
         let process = self.process(machine);
@@ -513,6 +523,7 @@ impl Cluster {
             peers: FxHashMap::default(),
             rooms: self.has_admission.then(|| admission::Rooms::new(memory, most_resident)),
             calls: calls::Calls::new(&self.settings),
+            streams: self.has_streams.then(|| streams::Streams::new(&self.settings)),
         });
         self.plan(machine, Duration::ZERO, Input::Tick);
         self.plan(machine, self.settings.beat(), Input::Beat);
@@ -574,6 +585,7 @@ impl Cluster {
     fn settle(&mut self, machine: usize) {
         self.take_events(machine);
         self.tick(machine);
+        self.tend_streams(machine);
         self.make_room(machine);
         if self.has_calls {
             self.plan_chores(machine);
@@ -587,7 +599,7 @@ impl Cluster {
         }
         let now = self.now;
         let process = self.process(machine);
-        let next = process.host.next_tick().map(|at| at.saturating_sub(process.clock_ahead));
+        let next = process.next_tick().map(|at| at.saturating_sub(process.clock_ahead));
         if let Some(at) = next.map(|at| at.max(now)).filter(|at| *at < process.tick_at) {
             process.tick_at = at;
             self.plan(machine, at - now, Input::Tick);
@@ -596,8 +608,10 @@ impl Cluster {
 
     fn take_events(&mut self, machine: usize) {
         while let Some(event) = self.process(machine).host.poll_event() {
+            let now = self.now;
             let process = self.process(machine);
             match event {
+                _ if process.show_to_streams(&event, now) => {}
                 HostEvent::Node(event) => self.on_node_event(machine, event),
                 HostEvent::View(view) => {
                     process.node = process.host.node().map(Node::id);

@@ -63,6 +63,8 @@ pub enum Promise {
     NoStorm,
     /// Every process applies the same entries.
     OneLog,
+    /// Those of streams.
+    Streams,
     NoPanic,
 }
 

@@ -18,9 +18,10 @@ from . import sample_save
 VERSION_4 = sample_save.VERSION_1.with_name("version-4")
 NAMES = ["streams/dropping", "streams/queue", "streams/steps", "streams/unwritten"]
 LONG = 60
+FLOATS = np.array([(1, [2.5, 3.5]), (4, [5.5, 6.5])], [("id", "i4"), ("uv", ">f8", 2)])
 
 
-def write_steps(team):
+def write_steps(team, notes):
     with team.writer("streams/steps", keep=3, cursors=["out"]) as out:
         for day in 5, 6:
             own = np.arange(12.0).reshape(4, 3)[2 * team.rank :][:2] + day
@@ -30,7 +31,9 @@ def write_steps(team):
                 "sst": moorings.Tile(
                     np.asarray(own, order="CF"[team.rank]), (2 * team.rank, 0), (4, 3)
                 ),
+                "floats": moorings.Tile(FLOATS[team.rank :][:1], team.rank, 2),
                 "day": day,
+                "notes": notes,
             }
             out.write(fields, step=day)
 
@@ -39,7 +42,7 @@ def publish(worker, other):
     """Gives what must stay open until the save, so that an item is lent in it."""
     teams = [moorings.Team(it, [worker.id, other.id]) for it in (worker, other)]
     with ThreadPoolExecutor() as pool:
-        list(pool.map(write_steps, teams))
+        list(pool.map(write_steps, teams, [worker.put("calm"), None]))
 
     with worker.writer("streams/queue", keep=5, cursors=["long", "short"]) as out:
         for body in "done", worker.put(np.arange(3)), "done too", b"long" * 100, None:
@@ -83,6 +86,8 @@ def check(worker):
             with reader.read(timeout=LONG) as item:
                 assert (item.step, item.body["day"]) == (day, day)
                 sample_save.assert_same(item.body["ice"][:], np.array([1, -1, 2], ">i2"))
+                sample_save.assert_same(item.body["floats"][:], FLOATS)
+                assert item.body["notes"].fetch() == "calm"
                 assert np.array_equal(item.body["sst"][:], np.arange(12.0).reshape(4, 3) + day)
         assert reader.read(timeout=LONG) is None
 

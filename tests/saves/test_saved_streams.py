@@ -1,15 +1,18 @@
 """Streams in saves, loads, salvages and checkpoints."""
 
+import json
+import shutil
 import sys
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 from moorings import Refused, Timeout
-from support import await_empty, command, eventually, sample_streams
-from support.sample_streams import LONG, NAMES, rest_of
+from support import await_empty, command, eventually, sample_save, sample_streams
+from support.sample_streams import LONG, NAMES, VERSION_4, rest_of
 
 
 @pytest.mark.parametrize("verb", ["save", "salvage"])
@@ -23,6 +26,32 @@ def test_streams_go_on_in_another_cluster(cluster, a, b, start, connect, tmp_pat
     for name in NAMES:
         later.unpublish(name)
     await_empty(later)
+
+
+def test_the_committed_save_of_version_4_opens(a, b):
+    a.load(VERSION_4)
+    sample_save.check(b)
+    sample_save.check_without_other_libraries(b)
+    sample_streams.check(b)
+
+
+def test_the_committed_save_of_version_4_is_as_specified():
+    line, rest = (VERSION_4 / "manifest.json").read_bytes().split(b"\n", 1)
+    assert line == b'{"format": "moorings-save", "version": 4, "crc32": %d,' % zlib.crc32(rest)
+    names, payloads = json.loads(line + rest)["names"], {}
+    rest = (VERSION_4 / "names.bin").read_bytes()
+    for name in names:
+        objects = [name]
+        if stream := name.get("stream"):
+            objects = stream["items"] + [it["state"] for it in stream["cursors"] if it["state"]]
+        for it in objects:
+            payloads.setdefault(name["name"], []).append(rest[: it["nbytes"]])
+            rest = rest[it["nbytes"] :]
+    assert not rest
+    assert [it[:2] for it in payloads["streams/steps"]] == [b"\xf0\x01"] * 2
+    (queue,) = (it["stream"] for it in names if it["name"] == "streams/queue")
+    assert " ".join(queue) == "keep when_full appended leap last_step items cursors"
+    assert queue["cursors"][0]["again"] == [{"place": 1, "attempts": 1, "missed": 0}]
 
 
 def test_a_load_replaces_a_stream_and_closes_its_parties(a, b, tmp_path):
@@ -63,6 +92,17 @@ def test_a_load_that_meets_a_name_of_the_other_kind_changes_nothing(a, tmp_path)
     with pytest.raises(Refused, match="is a published object"):
         a.load(tmp_path / "stream")
     assert (a.lookup("kept"), a.lookup("s")) == (3, 4)
+
+
+@pytest.mark.parametrize(
+    "old, new", [(b'"place":1,"attempts"', b'"place":0,"attempts"'), (b'"next":3', b'"next":9')]
+)
+def test_a_stream_that_makes_no_sense_is_not_loaded(a, tmp_path, old, new):
+    save = shutil.copytree(VERSION_4, tmp_path / "save")
+    assert sample_save.edit_manifest(save / "manifest.json", old, new)
+    with pytest.raises(Refused, match="damaged"):
+        a.load(save)
+    assert a.published() == []
 
 
 def test_a_save_of_a_busy_stream_has_its_items_and_state_at_one_moment(a, b, c, tmp_path):

@@ -317,6 +317,7 @@ def spoiled(events):
     yield 5, read, {"is_end": True, "end": 0}
     yield 6, append, {"number": None, "error": "Timeout", "why": "nothing was added"}
     yield 7, next(it for it in events if it.op == "memory"), {"count": 100}
+    yield 8, first(events, "loaded"), {"state": [count - 1, total, missed]}
 
 
 @pytest.mark.slow

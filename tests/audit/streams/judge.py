@@ -34,7 +34,13 @@ def of_the_cluster(everything):
         if end.error not in ENDINGS and not any(it in end.why for it in REFUSALS):
             yield f"0: a client died of {end}"
     yield from (f"7: memory stays: {it}" for it in everything["memory"] if it.count > it.most)
-    yield from (f"8: {it}" for it in everything["save"] if "is a stream" not in (it.why or ""))
+    for saved, loaded in zip(everything["remains"], everything["loaded"], strict=True):
+        if (saved.stream, saved.state, saved.newest) != (
+            loaded.stream,
+            loaded.state,
+            loaded.newest,
+        ):
+            yield f"8: {saved} came back as {loaded}"
 
 
 class Judge:
@@ -151,7 +157,7 @@ class Judge:
     def repeats(self):
         flushes = grouped((it for it in self.calls["flush"] if it.ok), lambda it: it.who)
         for append in self.calls["append"]:
-            goes_on = append.error in CANCELLED or "The append goes on" in (append.why or "")
+            goes_on = append.error in (*CANCELLED, "Unconfirmed")
             is_unknown = append.end == math.inf or append.error == "Expelled"
             if not (goes_on or is_unknown) and append.number is None and append.key in self.numbers:
                 yield f"6: it was added all the same: {append}"

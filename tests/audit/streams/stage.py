@@ -232,12 +232,18 @@ class Stage:
             self.look_at_remains(worker)
 
     def look_at_remains(self, worker):
-        with contextlib.suppress(moorings.Refused), self.recorder.call("save"):
+        """And then at what a load gives back of them."""
+        with self.recorder.call("save"):
             worker.save(self.folder / "save")
+        self.remove_remains(worker, "remains")
+        worker.load(self.folder / "save")
+        self.remove_remains(worker, "loaded")
+
+    def remove_remains(self, worker, op):
         for stream in TERMS:
             with worker.reader(stream, cursor="sum") as reader, worker.reader(stream) as plot:
                 newest = plot.read(timeout=PATIENCE).number
-                self.recorder.note("remains", stream=stream, state=reader.state[:3], newest=newest)
+                self.recorder.note(op, stream=stream, state=reader.state[:3], newest=newest)
         del reader, plot
         # Each newest item and each state is a body with two handles, at most.
         for most in 4 * 3, 0:

@@ -21,7 +21,7 @@ def start(workload: str, nodes: list, *words: str) -> subprocess.Popen:
 
 with moorings.LocalCluster(HOSTS, memory="4G") as cluster:
     counts = start("counts", cluster.nodes, f"--duration={COUNTS_SECONDS}", *sys.argv[1:])
-    next(line for line in counts.stderr if "running for" in line)
+    next(line for line in counts.stderr or () if "running for" in line)
     queue = start(
         "queue", cluster.nodes[-QUEUES_HOSTS:], f"--duration={QUEUES_SECONDS}", "--warm-up=0"
     )

@@ -262,7 +262,7 @@ impl Transport {
         let most = cores.clamp(2, 8);
         let crews = [Crew::start("transport", most)?, Crew::start("transport-long", most)?];
         let long = Threads::start("transport-rest", cores.clamp(2, 4))?;
-        let control = Threads::start("control", 1)?;
+        let control = Threads::start("transport-log", 1)?;
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -663,18 +663,12 @@ struct Threads {
 }
 
 impl Threads {
-    fn start(name: &'static str, count: usize) -> io::Result<Self> {
+    fn start(name: &str, count: usize) -> io::Result<Self> {
         const FOR_EVER: Duration = Duration::from_secs(1 << 32);
         const MOST_BLOCKING: usize = 64;
         let mut builder = runtime::Builder::new_multi_thread();
         builder.thread_keep_alive(FOR_EVER).max_blocking_threads(MOST_BLOCKING);
-        // The workers are started first.
-        let started = AtomicU64::default();
-        builder.thread_name_fn(move || {
-            let is_worker = started.fetch_add(1, Ordering::Relaxed) < count as u64;
-            if is_worker { name } else { "transport-wait" }.into()
-        });
-        let runtime = builder.worker_threads(count).enable_all().build()?;
+        let runtime = builder.worker_threads(count).thread_name(name).enable_all().build()?;
         runtime.spawn_blocking(|| ());
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }

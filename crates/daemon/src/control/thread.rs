@@ -113,6 +113,7 @@ impl Driver {
     }
 
     pub(super) async fn run(mut self, mut orders: UnboundedReceiver<Order>) {
+        _ = rustix::thread::set_name(c"control");
         moorings_shm::ask_for_short_turns();
         let mut warn_at = Some(boottime() + WARN_OF_NO_CLUSTER_AFTER);
         let mut alarm = pin!(sleep(Duration::ZERO));

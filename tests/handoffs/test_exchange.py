@@ -31,7 +31,7 @@ from support import (
     shared_bytes,
     takes,
 )
-from support.faults import paused
+from support.faults import paused, until_full
 from support.open_bugs import demand_soon, run_apart
 
 
@@ -331,11 +331,11 @@ def test_a_finalizer_frees_no_trace_function_that_python_is_about_to_call(
 
 
 def fill(worker, size):
-    handles = []
-    with pytest.raises(moorings.StoreFull):
-        for seed in range(1000):
-            handles.append(worker.put(noise(size, seed), timeout=1))
-    return handles
+    def put(seed):
+        assert seed < 1000, "the store has no limit"
+        return worker.put(noise(size, seed), timeout=1)
+
+    return until_full(put)
 
 
 def test_every_error_is_a_moorings_error_that_can_be_pickled():

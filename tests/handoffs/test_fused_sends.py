@@ -13,7 +13,7 @@ import pytest
 import moorings
 import moorings.aio
 from support import await_empty, command, eventually
-from support.faults import control_thread, loop_slowed, pause, paused
+from support.faults import control_thread, loop_slowed, pause, paused, until_full
 
 
 def no_backups(cluster):
@@ -210,10 +210,8 @@ def test_cancelling_does_not_stop_an_asyncio_put_that_was_sent(cluster, a, neigh
 
 def test_a_sent_put_that_waits_for_room_outlasts_its_worker(start, connect):
     node = start(1, copies=1, memory="4M").nodes[0]
-    sender, receiver, ballast = connect(node), connect(node), []
-    with pytest.raises(moorings.StoreFull):
-        while True:
-            ballast.append(receiver.put(bytes(30_000), timeout=1))
+    sender, receiver = connect(node), connect(node)
+    ballast = until_full(lambda _: receiver.put(bytes(30_000), timeout=1))
     sender.send(receiver, sender.put_async(b"x" * 30_000))
     sender.close()
     for handle in ballast:

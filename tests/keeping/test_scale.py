@@ -32,7 +32,7 @@ from support import (
     script,
     shared_bytes,
 )
-from support.faults import paused
+from support.faults import paused, until_full
 
 ROUNDS = 11
 BLOCK = 64 * MB
@@ -327,9 +327,7 @@ def test_puts_that_wait_on_a_full_host_cost_no_more_than_others(start, connect):
     def fill():
         for _ in range(39):
             held.extend(put.result() for put in [filler.put_async(bytes(4096)) for _ in range(500)])
-        with contextlib.suppress(moorings.StoreFull):
-            while True:
-                held.append(filler.put(bytes(4096), timeout=0.5))
+        held.extend(until_full(lambda _: filler.put(bytes(4096), timeout=0.5)))
 
     async def put_more():
         async with await moorings.aio.connect(node.address) as worker:

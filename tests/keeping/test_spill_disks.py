@@ -33,7 +33,7 @@ from support import (
     noise,
     takes,
 )
-from support.faults import Saved, fill, paused
+from support.faults import Saved, fill, paused, until_full
 from support.network import isolated, shell
 from support.open_bugs import must_not_raise
 
@@ -502,11 +502,7 @@ def small_disk(path):
 
 def fill_with_values(worker):
     """They take one block each."""
-    held = []
-    with contextlib.suppress(moorings.StoreFull):
-        while True:
-            held.append(worker.put(bytes(4000), timeout=1))
-    return held
+    return until_full(lambda _: worker.put(bytes(4000), timeout=1))
 
 
 def use_a_full_disk(monkeypatch, has_another_writer):

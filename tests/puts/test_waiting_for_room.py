@@ -16,7 +16,7 @@ import pytest
 import moorings
 from handoffs.test_carried_values import all_carried
 from support import MB, await_empty, demand, eventually, noise, takes
-from support.faults import paused
+from support.faults import paused, until_full
 from support.network import Hosts, isolated, shell
 from support.open_bugs import begin
 
@@ -544,10 +544,7 @@ def scene(a, b, control=False):
     teams = [moorings.Team(it, [a.id, b.id]) for it in (a, b)]
     with ThreadPoolExecutor(2) as pool:
         plans = list(pool.map(lambda it: it.plan(it.rank * SIDE, SIDE, np.s_[:]), teams))
-    hoard = []
-    with contextlib.suppress(moorings.StoreFull):
-        while True:
-            hoard.append(a.create(SIDE, "f8", timeout=0.5))
+    hoard = until_full(lambda _: a.create(SIDE, "f8", timeout=0.5))
     for _ in range(2):
         try:
             plans[0].run(np.ones(SIDE), timeout=0.1)

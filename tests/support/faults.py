@@ -56,12 +56,25 @@ def await_pools_only(*nodes):
     eventually(lambda: all(shared_bytes(node) <= WARM_POOL_BYTES for node in nodes), 25)
 
 
+def until_full(take):
+    """What `take` gives, until it raises `StoreFull`. It is told how many it has given.
+
+    A node that is 0.1 s late in saying why a call waited makes that a `Timeout`, which does not
+    show whether there is room. So it is asked again, though not for ever.
+    """
+    held, timeouts = [], 0
+    while True:
+        try:
+            held.append(take(len(held)))
+        except moorings.StoreFull:
+            return held
+        except moorings.Timeout:
+            if (timeouts := timeouts + 1) == 3:
+                raise
+
+
 def fill(worker):
-    held = []
-    with contextlib.suppress(moorings.StoreFull):
-        while True:
-            held.append(Saved.put(worker, 2 * MB, timeout=2))
-    return held
+    return until_full(lambda _: Saved.put(worker, 2 * MB, timeout=2))
 
 
 def keepers(handle, cluster):

@@ -314,9 +314,10 @@ def test_a_lookup_that_waits_for_silent_keepers_moves_on_with_the_name(start, co
     await_stats(reader, values=1)
 
 
-def last_number(publisher):
-    """The last edition that a publisher which has ended was told of."""
-    return max(int(word) for word in publisher.stdout.read().split() if word.isdigit())
+def last_number(publisher, first):
+    """The last edition that a publisher which has ended was told of. It may still be its first."""
+    numbers = [int(word) for word in publisher.stdout.read().split() if word.isdigit()]
+    return max(numbers, default=first)
 
 
 @pytest.mark.slow
@@ -328,10 +329,10 @@ def test_a_crash_in_a_replacement_leaves_the_old_or_the_new_and_leaks_nothing(
     reader, node = connect(cluster.nodes[0]), cluster.nodes[1]
     for turn in range(8):
         with script(PUBLISHER, node.address, f"publisher-{turn}", turn * 10_000) as publisher:
-            publisher.stdout.readline()
+            first = int(publisher.stdout.readline())
             time.sleep(random.uniform(0.1, 0.2))
             publisher.kill() if victim == "worker" else node.restart(repaired=False)
-            told = last_number(publisher)
+            told = last_number(publisher, first)
         assert read_edition(reader) in (told, told + 1)
         await_stats(reader, values=3, under_replicated=0, repairs=[])
     reader.unpublish("state")
@@ -344,13 +345,13 @@ def test_a_publisher_whose_host_was_paused_until_expelled_installs_no_dead_ticke
     reader, node = connect(cluster.nodes[0]), cluster.nodes[1]
     for turn in range(3):
         with script(PUBLISHER, node.address, f"publisher-{turn}", turn * 10_000) as publisher:
-            publisher.stdout.readline()
+            first = int(publisher.stdout.readline())
             time.sleep(random.uniform(0.1, 0.2))
             with paused(node.pid):
                 eventually(lambda: len(reader.stats()["hosts"]) == 3, 30)
                 await_stats(reader, values=3, under_replicated=0)
                 before = read_edition(reader)
-            assert before - last_number(publisher) in (0, 1)
+            assert before - last_number(publisher, first) in (0, 1)
         eventually(lambda: len(reader.stats()["hosts"]) == 4)
         assert read_edition(reader) == before
         await_stats(reader, values=3)

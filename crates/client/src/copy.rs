@@ -27,9 +27,13 @@ const PIECE_BYTES: usize = stripes::UNIT_BYTES;
 
 pub(crate) type Room = Writable<Loan>;
 
-/// Is told, in order, what is in place from the start of a stripe. A short value's comes with its last piece's sum.
+/// With fewer cores, the node's threads sum a long value sooner than the copy's could.
+const LEAST_CORES_TO_SUM: usize = 4;
+
+/// Is told, in order, what is in place from the start of a stripe. A sum is that of the piece which ends
+/// where the range does. One that is made before its stripe has reached it comes with an empty range.
 type OnProgress<'a> = &'a (dyn Fn(Range<u64>, Option<Sum>) + Sync);
-type SumOf = fn(&[u8]) -> Sum;
+pub(crate) type SumOf = fn(&[u8]) -> Sum;
 
 pub(crate) fn total_len(parts: &[&[u8]]) -> u64 {
     parts.iter().map(|part| part.len() as u64).sum()
@@ -39,25 +43,23 @@ pub(crate) fn copy_in(
     room: &mut Room,
     parts: &[&[u8]],
     wait: Wait,
-    follower: Option<(OnProgress, SumOf)>,
+    follower: Option<(OnProgress, Option<SumOf>)>,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
     let wait = if wait.spares_copies { wait.without_deadline() } else { wait };
     let (whole, loan) = room.whole();
+    let (on_progress, sum_of) = follower.unwrap_or((&|_, _| (), None));
     if len > stripes::LONGEST_UNCUT_BYTES {
-        let on_progress = follower.map_or::<OnProgress, _>(&|_, _| (), |(told, _)| told);
-        let copy = |whole: Piece| copy_in_pieces(whole, &loan.session, parts, wait, on_progress);
+        let follower = (on_progress, sum_of.filter(|_| cores() >= LEAST_CORES_TO_SUM));
+        let copy = |whole: Piece| copy_in_pieces(whole, &loan.session, parts, wait, follower);
         return whole.share_out(copy).map_err(no_memory)?;
     }
-    let on_written = |so_far: &[u8]| {
-        if let Some((on_progress, sum_of)) = follower {
-            on_progress(
-                0..so_far.len() as u64,
-                so_far.chunks(sums::PIECE_BYTES).last().map(sum_of),
-            );
-        }
-    };
+    let on_written = |so_far: &[u8]| on_progress(0..so_far.len() as u64, last_sum(so_far, sum_of));
     whole.write(parts, on_written).map_err(no_memory)
+}
+
+fn last_sum(written: &[u8], sum_of: Option<SumOf>) -> Option<Sum> {
+    written.chunks(sums::PIECE_BYTES).next_back().map(sum_of?)
 }
 
 fn copy_in_pieces(
@@ -65,7 +67,7 @@ fn copy_in_pieces(
     session: &Session,
     parts: &[&[u8]],
     wait: Wait,
-    on_progress: OnProgress,
+    (on_progress, sum_of): (OnProgress, Option<SumOf>),
 ) -> Result<()> {
     let len = total_len(parts) as usize;
     let (pieces, per_stripe) = (cut_into_pieces(parts), stripes::len_for(len) / PIECE_BYTES);
@@ -75,14 +77,21 @@ fn copy_in_pieces(
     let unstarted = Mutex::new(in_turn.into_iter());
     let next = || unstarted.lock().expect("copying does not panic").next();
     let progress = Mutex::new(Progress::new(len));
-    let note = |index, written| {
+    let note = |index: usize, written: usize, sum: Option<Sum>| {
         let mut progress = progress.lock().expect("copying does not panic");
-        on_progress(progress.note(index, written), None);
+        let (so_far, end) = (progress.note(index, written), (index * PIECE_BYTES + written) as u64);
+        if sum.is_some() && so_far.end != end {
+            on_progress(end..end, sum);
+        }
+        on_progress(so_far.clone(), sum.filter(|_| so_far.end == end));
     };
-    let write = |index, place: Piece, piece: &[&[u8]]| match index % per_stripe {
-        // A connection is waiting for these bytes. After them the copy stays ahead of it.
-        0 => place.write(piece, |so_far| note(index, so_far.len())),
-        _ => place.write_uncached(piece).map(|()| note(index, total_len(piece) as usize)),
+    let write = |index, place: Piece, piece: &[&[u8]]| {
+        // A connection is waiting for a stripe's first bytes. After them a mere copy stays ahead of it.
+        if sum_of.is_some() || index % per_stripe == 0 {
+            return place
+                .write(piece, |so_far| note(index, so_far.len(), last_sum(so_far, sum_of)));
+        }
+        place.write_uncached(piece).map(|()| note(index, total_len(piece) as usize, None))
     };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let Some((index, (place, piece))) = next() else { return Ok(()) };

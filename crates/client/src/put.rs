@@ -16,7 +16,7 @@ use moorings_types as protocol;
 
 use crate::{
     Description, ErrorKind, Handle, Result, StartedPut, To, Wait, Worker,
-    copy::{Room, copy_in, no_memory, total_len},
+    copy::{Room, SumOf, copy_in, no_memory, total_len},
     error::{nonsense, refused},
     label::{Label, Tail},
     packing::write_carried,
@@ -234,16 +234,21 @@ impl Worker {
             (self.await_room(allocating.spin(len)?, len, wait)?, saving)
         };
         let pin = room.pin().id();
+        let is_long = len > stripes::LONGEST_UNCUT_BYTES as u64;
         let tell = |bytes: Range<u64>, sum| {
             // A node that is awake follows each piece. To wake one for each would cost more than it hides.
-            let is_urgent = len > stripes::LONGEST_UNCUT_BYTES as u64
+            let is_urgent = (is_long && bytes.end - bytes.start == sums::PIECE_BYTES as u64)
                 || bytes.end == len
                 || bytes.end.is_multiple_of(sums::CHUNK_BYTES as u64);
             session.tell(&Request::Written { pin, bytes, sum }, is_urgent)
         };
-        let sum_of: fn(&[u8]) -> Sum = match allow_in_clear_if_array(session, pin, value.meta) {
-            true => |piece| Sum::Keyed(sums::keyed(piece)),
-            false => |piece| Sum::Plain(sums::plain(piece)),
+        // A caller that will not wait for the backup gets back sooner if the node makes the sums.
+        let sums_long = session.welcome.wants_long_sums && tried_for.is_some();
+        let is_array = allow_in_clear_if_array(session, pin, value.meta);
+        let sum_of: Option<SumOf> = match is_array {
+            true if !is_long || sums_long => Some(|piece| Sum::Keyed(sums::keyed(piece))),
+            false if !is_long => Some(|piece| Sum::Plain(sums::plain(piece))),
+            _ => None,
         };
         copy_in(&mut room, value.parts, wait, Some((&tell, sum_of)))?;
         Ok((Place::Store { _room: room }, saving))

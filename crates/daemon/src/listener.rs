@@ -268,7 +268,7 @@ impl Porter {
     }
 
     fn welcome(&self, stream: &UnixStream, newcomer: Newcomer, claim: u64) -> io::Result<()> {
-        let Newcomer { cluster, worker, marks, descriptors } = newcomer;
+        let Newcomer { cluster, worker, marks, descriptors, wants_long_sums } = newcomer;
         let heartbeat = LONGEST_HEARTBEAT.min(self.settings.heartbeat());
         let Self { carry_limit, mailbox_bytes, polls, .. } = *self;
         let is_apart = memory::is_limited_apart(socket::peer(stream)?.pid);
@@ -282,6 +282,7 @@ impl Porter {
             heartbeat,
             marks,
             polls,
+            wants_long_sums,
             pager,
         };
         let descriptors: Vec<_> =

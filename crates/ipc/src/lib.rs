@@ -149,6 +149,8 @@ pub struct Welcome {
     pub marks: Range<u64>,
     /// The node spins instead of sleeping, and so should the worker.
     pub polls: bool,
+    /// A long array will go to a backup in the clear, so its pieces will need keyed sums.
+    pub wants_long_sums: bool,
     /// The id of the store, if the worker has a limit on memory that its node is not under. It then leaves
     /// cold pages to [`Purpose::BringIn`].
     pub pager: Option<u64>,

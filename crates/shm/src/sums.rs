@@ -16,7 +16,7 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// A pull resumes, and a disk is read, in chunks of this size.
 pub const CHUNK_BYTES: usize = 1 << 20;
 /// Copies of values of these sizes have sums, by which all that is taken from them is checked. A longer
-/// array gets its sums when it is first sent, and only whole pieces are checked by them.
+/// array gets its sums from its writer or when it is first sent, and only whole pieces are checked by them.
 pub const GUARDED_BYTES: RangeInclusive<u64> = PIECE_BYTES as u64..=4 << 20;
 
 pub fn plain(bytes: &[u8]) -> u64 {

@@ -71,6 +71,7 @@ pub struct Newcomer {
     pub marks: Range<u64>,
     /// Its session, and the file of marks.
     pub descriptors: [OwnedFd; 2],
+    pub wants_long_sums: bool,
 }
 
 pub struct Workers {
@@ -144,7 +145,9 @@ impl Workers {
             self.notify(worker, &Notice::LogTrouble(self.log_trouble.clone()));
         }
         let (cluster, descriptors) = (node.view().cluster, [file, marks_file]);
-        Ok(Some(Newcomer { cluster, worker, marks, descriptors }))
+        let has_backups = node.view().copies > 1 && node.view().members.len() > 1;
+        let wants_long_sums = has_backups && !node.view().encrypts_values;
+        Ok(Some(Newcomer { cluster, worker, marks, descriptors, wants_long_sums }))
     }
 
     /// Reads the worker's socket, and says whether it has closed.

@@ -135,7 +135,7 @@ impl MappedFile {
         .map_err(|error| io::Error::other(format!("no memory for the reserve ({error}): lower it")))
     }
 
-    /// Brings in one huge page's worth that nobody waits for yet.
+    /// Brings in whole huge pages that nobody waits for yet.
     pub fn warm(&self, pages: &Range<u64>, allowance: &mut Allowance) {
         self.make_huge(pages, allowance);
         let _ = self.mapping.populate_small(pages.start as usize..pages.end as usize);

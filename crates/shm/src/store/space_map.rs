@@ -18,6 +18,10 @@ const BYTES_PUNCHED_IN_A_SWEEP: u64 = 2 << 30;
 const HUGE_PAGE_BYTES: u64 = crate::mapping::HUGE_PAGE_BYTES as u64;
 /// A store smaller than this warms nothing ahead of need.
 const LEAST_CAPACITY_TO_WARM: u64 = 256 << 20;
+/// The most that is brought in at once ahead of need, while short values make the store grow.
+const MOST_BYTES_TO_WARM: u64 = 16 << 20;
+/// Growth of up to this in one sweep is no burst.
+const STEADY_GROWTH_BYTES: u64 = 32 << 20;
 /// A value that needs this much cold memory has the pool give as much back first.
 const LEAST_BYTES_TO_TRADE: u64 = 32 << 20;
 
@@ -45,8 +49,10 @@ pub(super) struct SpaceMap {
     stuck: Stretches,
     /// Bytes that are out of `free` while the system takes them back, or brings them in.
     set_aside: u64,
-    /// A small value has left the pool without a whole huge page.
+    /// A short value has left the pool without a stretch of [`Self::bytes_to_warm`].
     wants_warming: bool,
+    /// What has been brought in for short values since the last sweep, by them or ahead of them.
+    growth: u64,
     pub promotion: Promotion,
     /// For each slot size, the pages that have room, each with a bit for every vacant slot.
     vacancies: [BTreeMap<u64, u64>; SLOT_SIZES],
@@ -72,6 +78,7 @@ impl SpaceMap {
             stuck: Stretches::default(),
             set_aside: 0,
             wants_warming: false,
+            growth: 0,
             promotion: Promotion::default(),
             vacancies: Default::default(),
         }
@@ -160,10 +167,19 @@ impl SpaceMap {
         if warm_bytes == bytes {
             self.promotion.note_reuse(&pages);
         }
-        self.wants_warming |= (self.page_bytes + 1..=HUGE_PAGE_BYTES).contains(&bytes)
+        if (self.page_bytes + 1..=HUGE_PAGE_BYTES).contains(&bytes)
             && self.budget.capacity() >= LEAST_CAPACITY_TO_WARM
-            && self.warm.shortest_of_at_least(HUGE_PAGE_BYTES).is_none();
+        {
+            self.growth += bytes - warm_bytes;
+            self.wants_warming |= self.warm.shortest_of_at_least(self.bytes_to_warm()).is_none();
+        }
         Some(start)
+    }
+
+    /// A store that has grown quickly is likely to go on, and each call for huge pages waits for every core.
+    fn bytes_to_warm(&self) -> u64 {
+        let burst = self.growth.saturating_sub(STEADY_GROWTH_BYTES);
+        burst.clamp(1, MOST_BYTES_TO_WARM).next_multiple_of(HUGE_PAGE_BYTES)
     }
 
     /// Below the ceiling for its size, prefers a place that is all warm, then one that is partly warm.
@@ -253,6 +269,7 @@ impl SpaceMap {
     /// Makes the warm pages older, and condemns the stuck ones again.
     pub fn sweep(&mut self) {
         self.ages.sweep();
+        self.growth = 0;
         (self.is_memory_short, self.is_pool_in_the_way) = (false, false);
         while let Some(pages) = self.stuck.pop() {
             self.add_to_pool(pages, self.ages.greatest());
@@ -301,22 +318,27 @@ impl SpaceMap {
         self.wants_warming
     }
 
-    /// Sets aside a huge page to bring in, until [`Self::finish_warming`], so that the next small
+    /// Sets aside huge pages to bring in, until [`Self::finish_warming`], so that the next small
     /// values don't wait for fresh pages.
     pub fn begin_warming(&mut self) -> Option<Range<u64>> {
         std::mem::take(&mut self.wants_warming).then_some(())?;
-        let start = self.free.shortest_of_at_least(2 * HUGE_PAGE_BYTES)?.start;
-        let start = start.next_multiple_of(HUGE_PAGE_BYTES);
+        let len = if self.is_memory_short { HUGE_PAGE_BYTES } else { self.bytes_to_warm() };
+        let free = self.free.shortest_of_at_least(len + HUGE_PAGE_BYTES)?;
+        // What is left of the last stretch stays at hand meanwhile.
+        let warm = self.warm.last_starting_before(free.start + HUGE_PAGE_BYTES);
+        let start =
+            warm.map_or(0, |warm| warm.end).max(free.start).next_multiple_of(HUGE_PAGE_BYTES);
+        let start = start.min((free.end - len) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
         // Small values that live long must not be scattered over all the addresses.
         let is_low = start < 2 * self.budget.capacity();
-        let has_room =
-            self.budget.used() + self.usage().warm + HUGE_PAGE_BYTES <= self.budget.capacity();
-        (is_low && has_room).then(|| self.set_aside(start..start + HUGE_PAGE_BYTES))
+        let has_room = self.budget.used() + self.usage().warm + len <= self.budget.capacity();
+        (is_low && has_room).then(|| self.set_aside(start..start + len))
     }
 
     pub fn finish_warming(&mut self, pages: Range<u64>) {
         self.finish_punch(pages.clone());
         self.promotion.note_huge(&pages);
+        self.growth += pages.end - pages.start;
         self.add_to_pool(pages, 0);
         self.wants_warming = false;
     }

@@ -42,7 +42,7 @@ A new group needs a score of 4, and a guess that has just proved right. Random c
   With `Flaw::GuessBeyondShare`, a putter that keeps its values takes more than that, and the test notices.
 - **A host that many feed is not learned.** Its link would take every feeder's put in turn, and a model's ranks would wait for that, where other backups let them go on at once.
   Only the consumer can see this in time, since all feeders ask for their groups in the same view. So it asks not to be guessed at once it takes in over three times what it puts, from more than four hosts.
-- **Six neighbours** for each node, beyond its three ordinary backups. They are not given up while both hosts stay.
+- **Six neighbours** for each node, beyond its three ordinary backups. At first they were not given up while both hosts stayed.
 
 ## The odds of loss
 
@@ -56,6 +56,13 @@ With two copies, two deaths within the time of a repair lose something if some v
 
 The bound is nine pairs for each host, or 31% here: three times what it was. The expected amount that is lost does not change, since each value still has one fatal pair. Losses become likelier and smaller.
 Neighbours in a grid are more likely than others to share a switch or a power supply, so `--rack` matters more than it did. Opening all those groups took one or two views.
+
+### Neighbours that change
+
+No open group is ever closed, and we feared that former neighbours would go on raising the odds. They do not: a pair is fatal only while it keeps a value, and a learned group that nobody guesses at gets none while the ordinary ones work.
+The harm was another. A node whose six places were taken never learned the next program's neighbours, whose values then moved twice for good.
+Now a neighbour makes way once it has been unused for a minute *and* keeps none of the node's bytes, so the bound on pairs stands. In the simulator a host that changed all six had six fatal pairs before and after.
+The old group stays open and empty, so a node stops replacing at half of its aimed groups: 32 neighbours on up to 64 hosts, and none beyond the six from about 300. Closing groups would lift that, and was not built.
 
 ## What it gained
 

@@ -77,6 +77,11 @@ That is `part` in the check's plan, for `partial`, `partial-long` and two tests 
 The check's new rule, that no message waits 3 s, does fail on the build before this one: messages took up to 39.5 s. Its first version went by when the receiver saw a message, and blamed a detour
 for workers that were stuck in a `flush` to a third host. It now goes by the messages that are ahead of it in the same mailbox, and by [when that was last empty](../runs/test-changes-sick-hosts.md).
 
+## A pair that is only busy
+
+In a gather of 112 values of 6 MB on links of 80 Mbit/s that queue 400 ms, `status` listed one broken pair in one of six looks. With queues of 20 ms, and 56 values of 12 MB, it listed none. Every put was saved.
+Our guess is that the direct probe's packets were dropped and the third's were not. It was left so. Bytes that still arrive on old connections are no proof of the path, since a firewall may drop only new ones, and a detour ends by itself.
+
 ## One miss that we did not explain
 
 In one run of `lose-two-apart,partial-long` with the workers' faults (seed 12, on a busy machine), a ticket's load took 7.1 s, which is a little more than the judge allows. No cut or detour was in force.

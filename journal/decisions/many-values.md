@@ -81,4 +81,5 @@ Its stall was 0.015 s. The newcomer's loop and the two transports still take tur
 - A view that opens, retires or moves a group takes one light pass over the holds. It is within the fifth load's 39 ms.
 - An expelled node sorts its whole store. It has no workers by then.
 - A barrier, or a ticket's load, sends all the changes that have piled up for an owner in one batch.
+- A ticket is made in one step, and so is a `publish`. With 300,000 handles on overloaded cores, a node answered nothing for 0.4 to 0.6 s. The profile has only look-ups that miss the cache, in `OpenTickets::save` and the answers. Slices would let a view change in the middle of a ticket, so the model checks must try that first.
 - A follower with no room takes the whole inventory, so that the owner can hear which values it lacks.

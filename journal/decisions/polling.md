@@ -32,3 +32,5 @@ An aimed exchange on eight nodes, on a 32-core AMD machine that ran nothing else
 We did not time the three spinners apart. It is off by default, since a host's cores usually all have a rank.
 
 Without spare cores it loses. With eight polling nodes on 24 cores that other work overloaded, 1 MB took 3.9 ms in one run.
+Beside three spinning ranks on three cores, a round trip of 100 bytes took 9.9 ms with it and 0.07 ms without. Each yield gives a rank a whole turn, where a sleeper would have been woken ahead of it.
+A poller could sleep for a while once a yield has taken milliseconds, as a worker's spin does. That was not built: the option is for hosts with cores to spare, and its test requires that a poller never sleeps, however busy the machine.

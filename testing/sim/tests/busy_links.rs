@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use moorings_protocol::{
     CallId, Event, Handle, Outcome, Reason, Settings, Ticket, TicketId, TicketKind, Time, WorkerId,
-    calls::put_calls::Failure,
+    calls::put_calls::Failure, leaving::Patience,
 };
 use moorings_sim::cluster::{Cluster, Memory, Notice, Put, Tag, Voters};
 use rayon::prelude::*;
@@ -173,6 +173,31 @@ fn a_fetch_outlasts_a_slow_link_and_gives_up_45_s_after_its_last_byte_or_20_s_wi
 
     let mut full = fetch(90 * MB, 90 * MB, MB);
     assert_eq!((full.finish().as_secs(), full.failed_fetches), (20, vec![true]));
+}
+
+/// The first host has the only copy of a value, which needs 180 s to reach the second. Gives whether it got
+/// there, and how many seconds the stop took.
+fn stop_on_a_slow_link(link_works_for: Duration) -> (bool, u64) {
+    let mut scene = Scene::new(1, 2, 1 << 40, Settings { copies: 1, ..Settings::default() });
+    scene.put(0, 90 * MB, None, true);
+    scene.finish();
+    let began = scene.cluster.now;
+    let mut patience = Patience::new(Duration::from_secs(60), began);
+    loop {
+        let (left, took) = (scene.cluster.hand_over(0), scene.cluster.now - began);
+        if left.is_none_or(|copies| !patience.may_wait(began + took, copies, 0)) {
+            return (left.is_none(), took.as_secs());
+        }
+        let rate = if took < link_works_for { MB / 2 } else { 0 };
+        scene.cluster.network.cap_bytes_per_s = Some(rate as f64);
+        scene.wait(LOOK_EVERY);
+    }
+}
+
+#[test]
+fn a_stop_outlasts_a_slow_copy_and_gives_up_60_s_after_its_last_byte() {
+    let [slow, stuck] = [1000, 100].map(|it| stop_on_a_slow_link(Duration::from_secs(it)));
+    assert!(matches!((slow, stuck), ((true, 180..200), (false, 159..163))), "{slow:?}, {stuck:?}");
 }
 
 /// A program drops each value as soon as it is saved, so room always comes. But a put waits only 20 s for it.

@@ -442,6 +442,14 @@ impl Cluster {
         may_leave && self.process(machine).host.has_left()
     }
 
+    /// The first part of that alone. Gives what is left, if anything is.
+    pub fn hand_over(&mut self, machine: usize) -> Option<moorings_protocol::LastCopies> {
+        self.tick(machine);
+        let left = self.process(machine).host.hand_over().err();
+        self.settle(machine);
+        left
+    }
+
     /// The operator's command ends.
     pub fn withdraw(&mut self, machine: usize, change: &Change) {
         self.machines[machine].process.iter_mut().for_each(|it| it.host.withdraw(change));

@@ -121,8 +121,6 @@ struct Replica {
     may_overdraw: bool,
     /// An owner's. See [`moves`].
     moving: Option<Move>,
-    /// An owner's: since when the group has been short of keepers that answer.
-    short_since: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]

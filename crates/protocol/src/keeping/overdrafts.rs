@@ -14,14 +14,6 @@ use crate::{Group, GroupId, Message, NodeId, context::Context};
 const MOST_REFUSALS: usize = 4;
 
 impl Replica {
-    /// The smaller a group, the later its repair begins, so that the largest go first with no word between owners.
-    pub(super) fn awaits_larger_repairs(&self, cx: &Context) -> bool {
-        let seconds = std::env::var("LARGEST_FIRST_S").map_or(0.0, |it| it.parse().unwrap());
-        let share = 1.0 - (self.values.bytes() as f64 / f64::from(24 << 20)).min(1.0);
-        let delay = std::time::Duration::from_secs_f64(seconds * share);
-        !self.values.is_empty() && self.short_since.is_some_and(|at| cx.now() < at + delay)
-    }
-
     /// As the owner. Each host that has been full gets another turn.
     pub(super) fn allow_overdraft(&mut self, cx: &mut Context, id: GroupId, group: &Group) {
         self.may_overdraw = true;
@@ -54,11 +46,6 @@ impl Replica {
 impl Keeper {
     pub fn review_overdrafts(&mut self, cx: &mut Context, silent: &BTreeSet<NodeId>) {
         let view = cx.view().clone();
-        for (id, replica) in &mut self.replicas {
-            let is_short = |it| view.answering_keepers(it, silent).count() < view.copies;
-            let since = replica.short_since.unwrap_or(cx.now());
-            replica.short_since = view.groups.get(id).is_some_and(is_short).then_some(since);
-        }
         let was_refused = |it: &Replica| it.may_overdraw || !it.full_until.is_empty();
         for (&id, replica) in self.replicas.iter_mut().filter(|(_, it)| was_refused(it)) {
             let (Role::Owner(_), Some(group)) = (&replica.role, view.groups.get(&id)) else {

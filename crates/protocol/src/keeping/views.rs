@@ -121,13 +121,6 @@ impl Keeper {
             } else {
                 repair.step_as_follower(group)
             };
-            let step = match step {
-                Some(crate::Step::Recruit(_)) if replica.awaits_larger_repairs(cx) => None,
-                Some(crate::Step::Succeed { owner, .. }) if replica.awaits_larger_repairs(cx) => {
-                    Some(crate::Step::TakeOver(owner))
-                }
-                step => step,
-            };
             step.map(|step| Change::Step { group: id, epoch: group.epoch, step })
         };
         self.replicas.iter().filter_map(change).collect()

@@ -80,7 +80,7 @@ fn fill_and_lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> (Scene, Vec<u64
 fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
     let (mut scene, rooms) = fill_and_lose_a_host(seed, memory);
     let (copies, at_the_death) = (scene.cluster.settings.copies, scene.places());
-    scene.wait(seconds(20 + std::env::var("LARGEST_FIRST_S").map_or(0, |it| it.parse().unwrap())));
+    scene.wait(seconds(20));
     let is_whole = scene.is_whole();
     scene.wait(seconds(70));
     let places = scene.places();

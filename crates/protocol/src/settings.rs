@@ -282,6 +282,10 @@ pub enum Flaw {
     PanicOnNames,
     /// A call gives up after a fixed time, though the work ahead of it is moving.
     IgnoreProgress,
+    /// No group moves at random for a repair that is stuck.
+    NeverShuffle,
+    /// A full host keeps all that its workers have put, whoever holds it.
+    NeverShed,
     /// The daemon reuses memory that a reader still has pinned.
     ReusePinned,
     /// The daemon never expels a silent worker.

@@ -25,7 +25,7 @@ use std::{
 
 use mio::Events;
 use moorings_protocol::{
-    Host, Node, NodeId, Time, View, WorkerId, admission::Eviction, leaving::Patience, table::ReadId,
+    Host, NodeId, Time, View, WorkerId, admission::Eviction, leaving::Patience, table::ReadId,
 };
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
@@ -357,8 +357,8 @@ impl Dispatcher {
                 self.call_handler().warn_if_unstoppable(call);
             }
         }
-        if self.calls.puts.first_in_line().is_some() {
-            self.host.node_mut().into_iter().for_each(Node::note_waiting_put);
+        if let Some((since, _)) = self.calls.puts.first_in_line() {
+            self.host.node_mut().into_iter().for_each(|node| node.note_waiting_put(since));
         }
         self.warn_of_no_room();
         self.links.mend(&self.host, self.now);

@@ -13,6 +13,7 @@
 //! | [`last_copies`] | which backups are giving way to a stopping node's values |
 //! | [`overdrafts`] | which groups may take a store beyond its capacity |
 //! | [`moves`], [`offers`] | which group is moving to an emptier host, and which may come here |
+//! | [`shedding`] | which of this host's own groups may move too, since it keeps them for others |
 //! | [`rooms`] | which hosts have lately had room for a repair |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
@@ -47,6 +48,7 @@ mod owning;
 mod repair;
 mod rooms;
 mod saves;
+mod shedding;
 mod shortage;
 mod shuffles;
 mod sweeps;
@@ -72,6 +74,7 @@ use self::{
     repair::Attempt,
     rooms::Rooms,
     saves::Wait,
+    shedding::Shedding,
     shuffles::Shuffles,
     sweeps::Sweeps,
     values::{Bytes, Stored, Values},
@@ -97,6 +100,7 @@ pub(crate) struct Keeper {
     rooms: Rooms,
     moves: Moves,
     offers: Offers,
+    shedding: Shedding,
     shuffles: Shuffles,
 }
 

@@ -142,7 +142,8 @@ impl Keeper {
         replicas.map(|(_, replica)| replica.values.bytes()).fold(0, u64::saturating_add)
     }
 
-    pub fn note_waiting_put(&mut self, now: Time) {
+    pub fn note_waiting_put(&mut self, since: Time, now: Time) {
+        self.shedding.note_waiting_put(since, now);
         self.moves.put_waits_until = now + PUT_COUNTS_FOR;
     }
 
@@ -308,7 +309,9 @@ impl Keeper {
         self.replicas.iter().filter_map(move |(id, replica)| {
             let (view, bytes) = (cx.view(), replica.values.bytes());
             let group = view.groups.get(id).filter(|it| it.keepers.contains(&cx.me()))?;
-            let may_move = group.newcomer.is_none() && least_need_to_move(cx, group) <= need;
+            let may_shed = need == Need::Full && self.shedding.may_go(*id);
+            let may_move =
+                group.newcomer.is_none() && (may_shed || least_need_to_move(cx, group) <= need);
             (is_whole(cx, health, group) && may_move && bytes > 0).then_some((*id, group, bytes))
         })
     }
@@ -334,7 +337,8 @@ pub(super) fn is_whole(cx: &Context, health: &Health, group: &Group) -> bool {
     group.keepers.len() == cx.view().copies && group.keepers.iter().all(is_fit)
 }
 
-/// An aimed copy is where it is read, a change of owner costs every host a report, and a host's own puts belong on it.
+/// An aimed copy is where it is read, a change of owner costs every host a report, and a host's own puts belong on it
+/// unless it [keeps them for others](super::shedding).
 fn least_need_to_move(cx: &Context, group: &Group) -> Need {
     match group.owner == Some(cx.me()) {
         true if group.is_open => Need::Overdrawn,

@@ -17,7 +17,7 @@ use super::{
     moves::{ANSWERS_WITHIN, BEGIN_WITHIN, Need, hosts_to_ask, is_whole, may_take_my_place},
 };
 use crate::{
-    GroupId, Health, Message, NodeId, Occupancy, Time, context::Context,
+    Flaw, GroupId, Health, Message, NodeId, Occupancy, Time, context::Context,
     placement::choosing::scramble,
 };
 
@@ -89,6 +89,7 @@ impl Keeper {
     fn is_stuck(&self, cx: &Context, health: &Health, id: GroupId) -> bool {
         let replica = &self.replicas[&id];
         replica.may_overdraw
+            && !cx.has(Flaw::NeverShuffle)
             && matches!(replica.role, Role::Owner(_))
             && cx.stays()
             && !health.is_isolated

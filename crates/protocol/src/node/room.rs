@@ -1,7 +1,7 @@
 //! What a node is told and asked of its store's room.
 
 use super::Node;
-use crate::{CallId, GroupId, Health, Message, NodeId, Occupancy, ValueId, View, WorkerId};
+use crate::{CallId, GroupId, Health, Message, NodeId, Occupancy, Time, ValueId, View, WorkerId};
 
 impl Node {
     /// The size of the whole group, if its repair may take this host's store beyond the capacity.
@@ -9,9 +9,9 @@ impl Node {
         self.keeper.overdraft_for(group)
     }
 
-    /// A worker here waits for room for a put. Say so again for as long as one does.
-    pub fn note_waiting_put(&mut self) {
-        self.keeper.note_waiting_put(self.cx.now());
+    /// A put here has waited for room since then, and none for longer. Say so again for as long as one does.
+    pub fn note_waiting_put(&mut self, since: Time) {
+        self.keeper.note_waiting_put(since, self.cx.now());
     }
 
     /// For a put that can't be made again, and that alone keeps the backup of `value` out of this host. If the
@@ -38,6 +38,7 @@ impl Node {
     /// Call it whenever [`Self::wanted_changes`] is due.
     pub(crate) fn review_room(&mut self, health: &Health) {
         self.keeper.review_overdrafts(&mut self.cx, &health.unheard);
+        self.keeper.review_shedding(&self.cx, |value| self.holdings.is_held(value));
         self.keeper.review_moves(&mut self.cx, health);
         self.keeper.review_shuffles(&mut self.cx, health);
         if self.keeper.review_offers(&self.cx) {

@@ -120,7 +120,7 @@ impl Cluster {
         let has_room = stretch.is_some();
         unsaved.extend(stretch.map(|it| (request.call, it.into())));
         if !has_room {
-            self.call(machine, |node| node.note_waiting_put());
+            self.call(machine, |node| node.note_waiting_put(request.since));
         }
         has_room
     }

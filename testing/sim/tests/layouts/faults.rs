@@ -95,7 +95,7 @@ fn a_move_costs_no_copy_and_no_rack_whichever_of_its_hosts_fails() {
 
 /// A host dies among full ones, and another fails while whole groups move for the stuck repairs. Says whether one did.
 fn strike_a_shuffle(seed: u64) -> bool {
-    let (mut scene, _) = fill_and_lose_a_host(seed, with_none_to_spare);
+    let (mut scene, _) = fill_and_lose_a_host(seed, with_none_to_spare, Settings::default());
     let (mut rng, mut down) = (Rng::with_seed(seed), None);
     let (mut looks_left, end) = (rng.usize(1..40), scene.cluster.now + seconds(20));
     let mut places = scene.places();

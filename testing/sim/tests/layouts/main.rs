@@ -1,6 +1,7 @@
 //! Stores that are nearly full, judged by an exact packer. `LAYOUTS=20000` tries more than the usual seeds.
 
 mod faults;
+mod filling;
 mod packer;
 mod reach;
 mod scene;
@@ -45,12 +46,12 @@ enum Ending {
 }
 
 /// Fills the hosts until the rest could only just replace one of them, which then dies.
-fn fill_and_lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> (Scene, Vec<u64>) {
+fn fill_and_lose_a_host(seed: u64, memory: fn(u64) -> Memory, base: Settings) -> (Scene, Vec<u64>) {
     let mut rng = Rng::with_seed(seed);
     let copies = if rng.u8(..5) == 0 { 3 } else { 2 };
     let machines = copies + [2, 2, 3, 4][rng.usize(..4)];
     let memories = Vec::from_iter((0..machines).map(|_| memory(rng.u64(24..=40) * MB)));
-    let settings = Settings { copies, ..Settings::default() };
+    let settings = Settings { copies, ..base };
     let mut scene = Scene::new(seed, settings, &memories, [0, 0, 2][rng.usize(..3)]);
     scene.boot(0..machines);
 
@@ -78,7 +79,11 @@ fn fill_and_lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> (Scene, Vec<u64
 }
 
 fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
-    let (mut scene, rooms) = fill_and_lose_a_host(seed, memory);
+    lose_a_host_with(seed, memory, Settings::default())
+}
+
+fn lose_a_host_with(seed: u64, memory: fn(u64) -> Memory, settings: Settings) -> Ending {
+    let (mut scene, rooms) = fill_and_lose_a_host(seed, memory, settings);
     let (copies, at_the_death) = (scene.cluster.settings.copies, scene.places());
     scene.wait(seconds(20));
     let is_whole = scene.is_whole();
@@ -128,6 +133,16 @@ fn so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there() {
     let seeds = short_seeds(with_none_to_spare);
     assert!(seeds.len() as u64 * 25 <= layouts(), "moves have got worse: {seeds:?}");
     assert!(seeds.iter().all(|(_, it)| *it != Ending::Short), "these stay short: {seeds:?}");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn some_would_not_without_shuffles() {
+    let flawed =
+        Settings { flaw: Some(moorings_protocol::Flaw::NeverShuffle), ..Settings::default() };
+    let stays_short =
+        |seed| lose_a_host_with(seed, with_none_to_spare, flawed.clone()) == Ending::Short;
+    assert!((0..2000).par_bridge().any(stays_short));
 }
 
 /// Bug 3981. Other groups are repaired first, onto hosts that then leave the last one no way.

@@ -83,6 +83,21 @@ impl Scene {
         true
     }
 
+    /// Has puts wait for room, as if none came, until `find` gives something. That is asked every millisecond.
+    pub fn wait_for_room_until<T>(
+        &mut self,
+        machine: usize,
+        time: Duration,
+        mut find: impl FnMut(&Self) -> Option<T>,
+    ) -> Option<T> {
+        let since = self.cluster.now;
+        (0..time.as_millis()).find_map(|_| {
+            self.cluster.call(machine, |node| node.note_waiting_put(since));
+            self.wait(Duration::from_millis(1));
+            find(self)
+        })
+    }
+
     /// Has a new worker on that machine hold every value, so that they outlive their makers' hosts.
     pub fn hand_all_to(&mut self, machine: usize) {
         let holder = self.cluster.add_worker(machine);
@@ -94,6 +109,17 @@ impl Scene {
             *from = machine;
         }
         self.wait(Duration::from_secs(2));
+    }
+
+    /// The maker of the latest value sends it to a worker on that machine, and lets go.
+    pub fn hand_on(&mut self, machine: usize) {
+        let cluster = &mut self.cluster;
+        let holder = *self.workers.entry(machine).or_insert_with(|| cluster.add_worker(machine));
+        let (handle, from) = self.values.last_mut().unwrap();
+        let sender = self.workers[from];
+        cluster.call(*from, |node| node.send(sender, holder, vec![*handle], Vec::new())).unwrap();
+        cluster.call(*from, |node| node.drop_handle(sender, *handle)).unwrap();
+        *from = machine;
     }
 
     pub fn running(&self) -> Vec<usize> {

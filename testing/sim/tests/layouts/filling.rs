@@ -1,0 +1,117 @@
+//! Owners of very different appetites put until one is refused. Only a real shortage may refuse it.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use moorings_protocol::Settings;
+use rayon::prelude::*;
+
+use crate::{
+    given, layouts,
+    scene::{MB, Scene},
+    seconds,
+};
+
+const HOSTS: usize = 10;
+const CAPACITY: u64 = 64 * MB;
+
+/// At the first refusal, in percent.
+#[derive(Clone, Copy, Debug)]
+struct Fill {
+    /// Of all the stores, counting only the copies that the values need.
+    cluster: u64,
+    /// Of the refused host's store, by the values that its own workers have put and still hold.
+    held_there: u64,
+}
+
+impl Fill {
+    /// A group moves whole, so those in which under an eighth is for others may stay.
+    fn is_a_real_shortage(self) -> bool {
+        self.cluster >= 85 || self.held_there >= 80
+    }
+}
+
+fn fill(seed: u64, settings: Settings) -> Fill {
+    let mut rng = Rng::with_seed(seed);
+    let (copies, skew) =
+        (if rng.u8(..5) == 0 { 3 } else { 2 }, [0.5, 1.0, 2.0, 9.0][rng.usize(..4)]);
+    let kept_percent = [0, 0, 25, 100][rng.usize(..4)];
+    let settings = Settings { copies, ..settings };
+    let mut scene = Scene::new(seed, settings, &[given(CAPACITY); HOSTS], [0, 2][rng.usize(..2)]);
+    scene.boot(0..HOSTS);
+    let mut weights = Vec::from_iter((1..=HOSTS).map(|rank| (rank as f64).powf(-skew)));
+    rng.shuffle(&mut weights);
+    let mut held = [0; HOSTS];
+    loop {
+        let machine = std::iter::repeat_with(|| (rng.usize(..HOSTS), rng.f64()))
+            .find_map(|(machine, draw)| (draw < weights[machine]).then_some(machine))
+            .unwrap();
+        let size = rng.u64(MB / 8..MB);
+        if !scene.put(machine, size, None, seconds(20)) {
+            let bytes: u64 = scene.values.iter().map(|(handle, _)| handle.size).sum();
+            let cluster = 100 * bytes * copies as u64 / (CAPACITY * HOSTS as u64);
+            scene.wait(seconds(10));
+            assert!(scene.is_whole(), "seed {seed} has lost a copy");
+            return Fill { cluster, held_there: 100 * held[machine] / CAPACITY };
+        }
+        if rng.u8(..100) < kept_percent {
+            held[machine] += size;
+        } else {
+            scene.hand_on((machine + rng.usize(1..HOSTS)) % HOSTS);
+        }
+        scene.wait(Duration::from_millis(rng.u64(..3)));
+    }
+}
+
+fn needless_refusals(settings: &Settings, count: u64) -> Vec<(u64, Fill)> {
+    let fills = (0..count).into_par_iter().map(|seed| (seed, fill(seed, settings.clone())));
+    fills.filter(|(_, fill)| !fill.is_a_real_shortage()).collect()
+}
+
+#[test]
+fn no_put_is_refused_while_others_have_room_for_what_its_host_keeps_for_them() {
+    let needless = needless_refusals(&Settings::default(), layouts() / 10);
+    assert!(needless.is_empty(), "{needless:?}");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn some_would_be_if_no_host_shed_its_own_groups() {
+    let flaw = Some(moorings_protocol::Flaw::NeverShed);
+    assert!(!needless_refusals(&Settings { flaw, ..Settings::default() }, 8).is_empty());
+}
+
+/// The first machine puts, and the second holds. The victim is any other, or the first. Says whether it struck.
+fn strike_a_shedding(seed: u64) -> bool {
+    let mut rng = Rng::with_seed(seed);
+    let mut scene = Scene::new(seed, Settings::default(), &[given(16 * MB); 6], 0);
+    scene.boot(0..6);
+    while scene.put(0, MB / 4, None, Duration::from_millis(100)) {
+        scene.hand_on(1);
+    }
+    let (maker, mut looks_left) = (scene.node(0), rng.usize(1..20));
+    let victim = scene.wait_for_room_until(0, seconds(5), |scene| {
+        let log = &scene.cluster.log;
+        let mut own = log.view.open_groups_of(maker).map(|(_, group)| group);
+        let named = own.find(|group| group.newcomer.is_some())?.named();
+        looks_left = looks_left.saturating_sub(1);
+        let machines = Vec::from_iter(named.map(|it| log.machine_of(it)));
+        rng.choice(machines).filter(|it| looks_left == 0 && *it != 1)
+    });
+    let Some(victim) = victim else { return false };
+    match rng.u8(..3) {
+        0 => scene.cluster.crash(victim),
+        1 => scene.cluster.pause(victim, scene.cluster.now + seconds(rng.u64(1..40))),
+        _ => _ = scene.cluster.stop(victim, true),
+    }
+    scene.wait(seconds(60));
+    assert!(scene.is_whole(), "seed {seed}: {:?}", scene.places());
+    true
+}
+
+#[test]
+fn a_value_that_is_shed_outlives_any_host_of_its_move() {
+    let count = layouts() / 4;
+    let struck = (0..count).into_par_iter().filter(|seed| strike_a_shedding(*seed)).count();
+    assert!(struck as u64 >= count / 3, "only {struck} moves were struck");
+}

@@ -156,6 +156,8 @@ pub enum Flaw {
     ConfirmWithoutBytes,
     /// An owner answers before the other keepers have its inventory.
     AnswerBeforeInventory,
+    /// A new owner takes its own copy of a published ticket for proof that no keeper has ended it.
+    TrustOwnEdition,
     /// Messages from a group's earlier epochs still count.
     NoEpoch,
     /// A follower keeps what its owner's inventory does not name.

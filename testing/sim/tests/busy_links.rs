@@ -316,7 +316,6 @@ fn a_ticket_waits_for_the_repair_of_its_own_group_and_no_other() {
 
 /// Bug 5353.
 #[test]
-#[should_panic = "shares its source's link"]
 fn nor_for_those_that_other_hosts_pull_from_the_same_keeper() {
     let (waited, needed) = wait_for_a_repair(4);
     assert!(waited < needed + 20, "it shares its source's link: {waited} s for {needed}");

@@ -388,7 +388,7 @@ impl Copies {
             }
         }
         let quiet_for = |value| self.pulls.get(&value).map_or(Duration::ZERO, Pull::quiet_for);
-        for value in self.admission.take_stalled_repairs(quiet_for) {
+        for value in self.admission.take_stalled_repairs(quiet_for, now) {
             self.stop_pull(value);
         }
         self.admission.oversized_repairs().into_iter().for_each(|it| host.no_room_for_repair(it));

@@ -43,6 +43,8 @@ pub enum Word {
     Awaits(Vec<GroupId>),
     /// The answer to that, if a repair that some call waits for has lately had bytes.
     Repairing,
+    /// From that newcomer to those whose repairs share a link with these: it has room for them, and its link works.
+    Ahead(Vec<GroupId>),
 }
 
 /// It stands beside the node. Its driver calls [`Self::note_pull`] and then [`Self::review`] several times a second.
@@ -55,6 +57,10 @@ pub struct Progress {
     repaired_at: Time,
     /// The same for one that this host is pulling, for any host's call.
     repairing_at: Option<Time>,
+    /// When this host last had bytes of any repair at all.
+    any_repair_at: Option<Time>,
+    /// The groups that have been in a [`Word::Ahead`] since the last report, however many hosts await them.
+    said_ahead: BTreeSet<GroupId>,
     unreported: BTreeMap<NodeId, BTreeSet<ValueId>>,
     /// When each last said that it was pulling from this host.
     pullers: BTreeMap<NodeId, Time>,
@@ -69,6 +75,8 @@ impl Progress {
             moves: VecDeque::new(),
             repaired_at: Time::ZERO,
             repairing_at: None,
+            any_repair_at: None,
+            said_ahead: BTreeSet::new(),
             unreported: BTreeMap::new(),
             pullers: BTreeMap::new(),
             next_report: Time::ZERO,
@@ -120,6 +128,7 @@ impl Progress {
             self.repairing_at = Some(now);
         }
         if purpose == Purpose::Repair {
+            self.any_repair_at = Some(now);
             return node.note_repair_progress();
         }
         self.note(since, now);
@@ -137,6 +146,7 @@ impl Progress {
     pub fn review(&mut self, host: &mut Host, now: Time) {
         let Some(node) = host.node().filter(|_| self.next_report <= now) else { return };
         self.next_report = now + REPORT_EVERY;
+        self.said_ahead.clear();
         let makers = self.unreported.len();
         self.pullers.retain(|_, heard_at| now <= *heard_at + REPORT_EVERY * 2);
         let pulled = take(&mut self.unreported)
@@ -172,13 +182,26 @@ impl Progress {
                     .filter_map(|value| node.call_that_makes(value))
                     .collect();
             }
-            Word::Awaits(groups) => {
+            Word::Awaits(mut groups) => {
                 admission.prefer_repairs(&groups, now);
-                if self.repairing_at.is_some_and(|at| now <= at + REPORT_EVERY * 2) {
+                let is_recent = |at: Time| now <= at + REPORT_EVERY * 2;
+                let is_pulling = self.any_repair_at.is_some_and(is_recent);
+                groups.retain(|&id| {
+                    is_pulling && admission.is_worth_awaiting(id) && self.said_ahead.insert(id)
+                });
+                for rival in node.rivals_of(&groups) {
+                    node.tell_progress(rival, Word::Ahead(groups.clone()));
+                }
+                if self.repairing_at.is_some_and(is_recent) {
                     node.tell_progress(from, Word::Repairing);
                 }
             }
             Word::Repairing => self.repaired_at = now,
+            Word::Ahead(groups) => {
+                admission.let_repairs_pass(&groups, now);
+                // Whoever waits for this host's repairs must not take their rest for a lull.
+                node.note_repair_progress();
+            }
         }
         Vec::new()
     }

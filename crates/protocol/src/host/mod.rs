@@ -210,6 +210,7 @@ impl Host {
         if node.advance(now) {
             self.turns_left = TURNS;
         }
+        self.table.iter().for_each(|table| node.answer_for_editions(table));
         if node.take_wish_for_view() {
             self.wishes.review_at(now);
         }

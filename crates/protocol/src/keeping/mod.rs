@@ -7,6 +7,7 @@
 //! | [`open_tickets`] | which tickets hold each value |
 //! | [`owner`], [`follower`] | what has yet to be confirmed in a group's present epoch |
 //! | [`saves`] | which tickets wait for their values to have enough copies |
+//! | [`checks`] | which loads wait for a keeper that may have freed their values |
 //! | [`inquiries`] | who may still have each value that the owner can't read |
 //! | [`sweeps`] | how far each pass over many values has got |
 //! | [`load`] | who has been told that this host has its share of backups |
@@ -29,6 +30,7 @@
 //!   value is held, freed and handed to the next owner like any other.
 //! - Only an owner frees, and only a value that no list, open ticket or put holds.
 
+mod checks;
 mod damage;
 mod follower;
 mod following;
@@ -102,6 +104,8 @@ pub(crate) struct Keeper {
     offers: Offers,
     shedding: Shedding,
     shuffles: Shuffles,
+    /// Some owner's [`checks`] may wait for a look at the table.
+    has_new_checks: bool,
 }
 
 /// This node's copy of one group.

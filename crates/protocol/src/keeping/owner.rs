@@ -3,11 +3,13 @@
 //! Invariant: nothing is called saved, and no answer leaves, until everyone that the view names has
 //! confirmed it. That includes an absent keeper, which confirms nothing. So whichever keeper owns
 //! the group next, however late, agrees with all that was said. Only a load that is taken back is
-//! answered sooner, once its ticket has ended: that answer promises nothing.
+//! answered sooner, once its ticket has ended: that answer promises nothing. And a [check](super::checks)
+//! changes nothing, so a yes waits only while some keeper may have obeyed an earlier owner.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{
+    checks::{Check, Checks},
     inquiries::Inquiries,
     saves::{Save, Saves},
 };
@@ -23,6 +25,7 @@ pub(super) struct Owner {
     /// No worker has their bytes. That stays true in a later epoch only if this node still owns it.
     pub unconfirmed: BTreeMap<TicketId, (NodeId, Vec<ValueId>)>,
     pub saves: Saves,
+    pub checks: Checks,
     group: GroupId,
     followers: Vec<Follower>,
     /// The puts that are not yet saved, and who has yet to confirm each.
@@ -87,6 +90,7 @@ impl Owner {
             inquiries: Inquiries::default(),
             unconfirmed: BTreeMap::new(),
             saves: Saves::default(),
+            checks: Checks::default(),
             group: id,
             followers: followers.collect(),
             puts: BTreeMap::new(),
@@ -154,10 +158,9 @@ impl Owner {
         self.queue(cx, Answer { asker: save.asker, message, saved });
     }
 
-    /// Says that some values are here. That changes nothing, so it waits only for the inventory: a
-    /// keeper that has not had it may have obeyed an earlier owner's `Free`.
-    pub fn answer_yes(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
-        self.answers.entry(0).or_default().push(Answer { asker, message, saved: None });
+    /// Says that some values are here, as soon as no keeper can have freed them.
+    pub fn answer_yes(&mut self, cx: &mut Context, check: Check) {
+        self.checks.add(cx, check);
         self.release_answers(cx);
     }
 
@@ -324,6 +327,7 @@ impl Owner {
             + self.inquiries.len()
             + self.unconfirmed.len()
             + self.saves.len()
+            + self.checks.len()
             + self.followers.iter().map(|follower| follower.lacks.len()).sum::<usize>()
     }
 
@@ -359,6 +363,7 @@ impl Owner {
         let confirmed =
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
         if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
+            self.checks.settle(cx);
             while let Some(due) = self.answers.first_entry().filter(|due| *due.key() <= confirmed) {
                 for Answer { asker, message, saved } in due.remove() {
                     saved.and_then(|id| self.unconfirmed.remove(&id));
@@ -444,7 +449,7 @@ mod tests {
         owner.save(&mut cx, handle(1));
         owner.on_synced(&mut cx, C);
         owner.on_kept(&mut cx, C, handle(1).value);
-        owner.answer_yes(&mut cx, D, YES);
+        owner.answer_yes(&mut cx, Check { asker: D, token: 1, values: vec![handle(1).value] });
         assert_eq!(
             (cx.signals(), cx.sent_to(D), owner.is_newcomer_ready()),
             (vec![], vec![], true)

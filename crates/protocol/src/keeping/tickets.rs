@@ -2,6 +2,7 @@
 
 use super::{
     Bytes, Keeper, Replica, Role,
+    checks::Check,
     saves::{Save, Wait},
 };
 use crate::{
@@ -66,7 +67,9 @@ impl Keeper {
         let Some(owner) = self.owner(group) else { return };
         let answer = Message::Answer { token, are_there, lost: Vec::new() };
         if is_yes {
-            return owner.answer_yes(cx, asker, answer);
+            owner.answer_yes(cx, Check { asker, token, values: named() });
+            let waits = !owner.checks.is_settled;
+            return self.has_new_checks |= waits;
         }
         // Even a plain no waits for the followers: one may have taken over, and still have the value.
         owner.mirror(cx, op.clone(), values.clone());

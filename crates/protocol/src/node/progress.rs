@@ -36,4 +36,28 @@ impl Node {
         }
         repairs
     }
+
+    /// The newcomers of the other groups whose repairs share a link with one of these.
+    pub(crate) fn rivals_of(&self, awaited: &[GroupId]) -> BTreeSet<NodeId> {
+        if awaited.is_empty() {
+            return BTreeSet::new();
+        }
+        let groups = self.view().groups.iter();
+        let groups = groups.filter(|(id, it)| it.newcomer.is_some() && !awaited.contains(id));
+        let rivals = groups.filter(|(id, _)| self.is_rival(**id, awaited.iter().copied()));
+        rivals.filter_map(|(_, group)| group.newcomer).collect()
+    }
+
+    /// Whether the group is being copied from the owner of one of those, or to the same host, while that one is.
+    /// An operator waits for a drain, so that gives way to nothing.
+    pub(crate) fn is_rival(&self, id: GroupId, awaited: impl Iterator<Item = GroupId>) -> bool {
+        let view = self.view();
+        let filling = |id| view.groups.get(&id).filter(|group| group.newcomer.is_some());
+        let is_leaving = |keeper: &NodeId| self.cx.is_member(*keeper) && !view.is_staying(*keeper);
+        filling(id).is_some_and(|group| {
+            let mut ahead = awaited.filter_map(filling);
+            ahead.any(|it| it.owner == group.owner || it.newcomer == group.newcomer)
+                && !group.keepers.iter().any(is_leaving)
+        })
+    }
 }

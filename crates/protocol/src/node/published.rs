@@ -6,7 +6,7 @@
 use super::Node;
 use crate::{
     CallId, Handle, Message, Misuse, NodeId, Reason, Term, Ticket, TicketId, TicketKind, ValueId,
-    WorkerId, listing::tickets::calls::Goal, published::KeepersTask,
+    WorkerId, listing::tickets::calls::Goal, published::KeepersTask, table::Table,
 };
 
 /// The index in the [`crate::Event::Done`] of a call that no worker made. No worker has it.
@@ -54,6 +54,15 @@ impl Node {
     /// The name that this ticket keeps the value for, if it is a published one that is kept here.
     pub fn published_name(&self, value: ValueId, ticket: TicketId) -> Option<&str> {
         self.keeper.label(value, ticket)
+    }
+
+    /// Answers the loads that would wait for a silent keeper, if their values are published now.
+    #[inline]
+    pub(crate) fn answer_for_editions(&mut self, table: &Table) {
+        if self.keeper.has_new_checks() {
+            self.keeper.answer_for_editions(&mut self.cx, table);
+            self.route_signals();
+        }
     }
 
     /// Asks a member to say, with [`Self::tell_applied`], when it has applied this entry of the log.

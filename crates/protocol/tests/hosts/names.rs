@@ -232,3 +232,56 @@ fn publish_under_faults(seed: u64) -> Vec<Result<bool, Failure>> {
     assert_eq!(kept, names.editions("").map(|(_, it)| it.body.value).collect(), "seed {seed}");
     outcomes
 }
+
+impl Hosts {
+    /// Publishes a value that nothing else holds. Gives the ticket that a lookup would load, and a host that keeps nothing of it.
+    fn publish_one(&mut self) -> (Handle, Ticket, usize) {
+        let body = self.put(0);
+        self.change(0, "state", Some(body));
+        self.run(seconds(1));
+        self.drop(0, body);
+        self.run(seconds(1));
+        let id = self.log.table.published.edition("state").unwrap().ticket.id;
+        let reader = (1..self.all.len()).find(|it| *it != self.backup_of(body)).unwrap();
+        (body, Ticket { id, kind: TicketKind::Reusable, handles: vec![body] }, reader)
+    }
+}
+
+/// Bug 5353.
+#[test]
+fn a_lookup_waits_for_no_repair_whichever_keeper_is_silent() {
+    for is_owner in [false, true] {
+        let mut hosts = Hosts::new(5);
+        let (body, ticket, reader) = hosts.publish_one();
+        let silent = if is_owner { 0 } else { hosts.backup_of(body) };
+        hosts.are_pulls_held = true;
+        hosts.paused.insert(silent);
+        hosts.run(seconds(6));
+        let group = hosts.group(body);
+        assert!(group.newcomer.is_some() && group.keepers.contains(&node(silent)));
+        assert_eq!(hosts.load_within(STEP * 20, reader, ticket), Some(Ok(Outcome::Nothing)));
+    }
+}
+
+#[test]
+fn a_lookup_of_an_edition_that_has_ended_waits_for_the_owner_that_may_have_freed_it() {
+    shows(Flaw::TrustOwnEdition, "it has a freed value", |settings| {
+        let mut hosts = Hosts::with(5, settings);
+        let (body, ticket, reader) = hosts.publish_one();
+        let backup = hosts.backup_of(body);
+        hosts.are_pulls_held = true;
+        hosts.cut(0, backup);
+        hosts.change(reader, "state", None);
+        while hosts.has_copy(0, body.value) {
+            assert!(hosts.now < seconds(20), "the owner never freed it");
+            hosts.run(STEP);
+        }
+        hosts.paused.insert(0);
+        hosts.stalled.insert((reader, backup));
+        hosts.run(seconds(6));
+        assert_eq!(hosts.group(body).owner, Some(node(backup)));
+        assert!(hosts.published_on(backup).contains(&body.value));
+        let loader = (1..5).rfind(|it| ![backup, reader].contains(it)).unwrap();
+        assert_eq!(hosts.load_within(seconds(1), loader, ticket), None, "it has a freed value");
+    });
+}

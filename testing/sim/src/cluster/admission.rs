@@ -190,7 +190,7 @@ impl Cluster {
         let now = self.now;
         let Process { rooms: Some(rooms), pulls, .. } = self.process(machine) else { return };
         let quiet_for = |value| now.saturating_sub(pulls[&value].heard_until);
-        for value in rooms.admission.take_stalled_repairs(quiet_for) {
+        for value in rooms.admission.take_stalled_repairs(quiet_for, now) {
             pulls.remove(&value);
             rooms.arriving.remove(&value);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use moorings_protocol::{Change, Settings};
+use moorings_protocol::{Change, Settings, Time, ValueId};
 use rayon::prelude::*;
 
 use crate::{
@@ -21,24 +21,76 @@ fn a_move(scene: &Scene) -> Option<Vec<usize>> {
     Some(group.keepers.iter().chain(&group.newcomer).map(|it| log.machine_of(*it)).collect())
 }
 
-/// Each value keeps its copies and its second rack throughout, but for what was on the machine that is `down`.
-fn watch(scene: &mut Scene, seed: u64, down: Option<usize>) {
-    let before = scene.places();
+/// The machine that a fault has struck.
+struct Victim {
+    machine: usize,
+    /// The values that it had as a newcomer when it last ran. A move that ends before anyone can know of its death is as one
+    /// that had ended before the death, so it may take another keeper's place for these, and for no others.
+    had_taken: Vec<ValueId>,
+    last_ran_at: Time,
+}
+
+impl Victim {
+    fn new(scene: &Scene, machine: usize) -> Self {
+        let mut victim = Self { machine, had_taken: Vec::new(), last_ran_at: Time::ZERO };
+        victim.look(scene);
+        victim
+    }
+
+    fn look(&mut self, scene: &Scene) {
+        if let Some(node) = scene.cluster.node(self.machine) {
+            self.last_ran_at = scene.cluster.now;
+            let is_taken = |value: &ValueId| {
+                scene.cluster.log.view.group_of(*value).unwrap().newcomer == Some(node.id())
+                    && scene.cluster.has(self.machine, *value)
+            };
+            self.had_taken = scene.values.iter().map(|it| it.0.value).filter(is_taken).collect();
+        }
+    }
+
+    /// Whether a move of this value may still count on its rack, since it is a keeper that nobody can have missed.
+    fn seems_to_keep(&self, scene: &Scene, value: ValueId) -> bool {
+        let log = &scene.cluster.log;
+        let mut keepers = log.view.group_of(value).unwrap().keepers.iter();
+        scene.cluster.now < self.last_ran_at + scene.cluster.settings.repair_after
+            && keepers.any(|it| log.machine_of(*it) == self.machine)
+    }
+
+    /// For each value, whether it has taken such a place.
+    fn places_taken(&self, scene: &Scene) -> Vec<bool> {
+        let log = &scene.cluster.log;
+        let is_taken = |value| {
+            let mut keepers = log.view.group_of(value).unwrap().keepers.iter();
+            scene.cluster.host(self.machine).is_none()
+                && self.had_taken.contains(&value)
+                && keepers.any(|it| log.machine_of(*it) == self.machine)
+        };
+        scene.values.iter().map(|(handle, _)| is_taken(handle.value)).collect()
+    }
+}
+
+/// Each value keeps its copies and its second rack throughout, but for what was on the victim.
+fn watch(scene: &mut Scene, seed: u64, mut victim: Option<&mut Victim>) {
+    victim.iter_mut().for_each(|it| it.look(scene));
+    let down = victim.as_ref().map(|it| it.machine);
+    let taken = |scene: &Scene| victim.as_ref().map(|it| it.places_taken(scene));
+    let (before, taken_before) = (scene.places(), taken(scene));
     scene.wait(LOOK_EVERY);
+    let taken = taken(scene).zip(taken_before);
     let spans = |machines: &[usize]| {
         let rack = |machine: &usize| &scene.cluster.machines[*machine].rack;
         machines.iter().any(|it| rack(it) != rack(&machines[0]))
     };
-    for ((before, mut after), (handle, _)) in before.iter().zip(scene.places()).zip(&scene.values) {
-        // A move that has ended before anyone can know of a death is as one that had ended before the death.
-        let log = &scene.cluster.log;
-        let keepers = &log.view.group_of(handle.value).unwrap().keepers;
-        let machines = keepers.iter().map(|it| log.machine_of(*it));
-        after.extend(machines.filter(|it| Some(*it) == down && scene.cluster.host(*it).is_none()));
+    for (index, (before, mut after)) in before.iter().zip(scene.places()).enumerate() {
+        let has_just_taken = taken.as_ref().is_some_and(|(now, then)| now[index] && !then[index]);
+        after.extend(down.filter(|_| has_just_taken));
         let is_spared = |it: &usize| Some(*it) != down;
         let rest = Vec::from_iter(before.iter().copied().filter(is_spared));
         let due = rest.len().min(scene.cluster.settings.copies);
         assert!(after.len() >= due, "seed {seed}: {before:?} became {after:?}");
+        let value = scene.values[index].0.value;
+        after
+            .extend(victim.iter().filter(|it| it.seems_to_keep(scene, value)).map(|it| it.machine));
         assert!(spans(&after) || !spans(&rest), "seed {seed}: {before:?} became {after:?}");
     }
 }
@@ -60,13 +112,13 @@ fn strike_a_move(seed: u64) -> bool {
     let (mut down, mut looks_left) = (None, rng.usize(1..30));
     let end = scene.cluster.now + seconds(6);
     while scene.cluster.now < end {
-        watch(&mut scene, seed, down);
+        watch(&mut scene, seed, down.as_mut());
         let Some(machines) = a_move(&scene).filter(|_| looks_left > 0) else { continue };
         looks_left -= 1;
         // The first machine holds the values.
         let victim = rng.choice(machines).filter(|it| looks_left == 0 && *it != 0);
         let Some(victim) = victim else { continue };
-        down = Some(victim);
+        down = Some(Victim::new(&scene, victim));
         match rng.u8(..4) {
             0 => scene.cluster.crash(victim),
             1 => scene.cluster.pause(victim, scene.cluster.now + seconds(rng.u64(1..4))),
@@ -118,10 +170,14 @@ fn strike_a_shuffle(seed: u64) -> bool {
         down = rng.choice(machines).filter(|it| looks_left == 0 && *it != 0);
     }
     let Some(victim) = down else { return false };
-    let is_crash = rng.bool();
+    let (mut struck, is_crash) = (Victim::new(&scene, victim), rng.bool());
     match is_crash {
         true => scene.cluster.crash(victim),
         false => scene.cluster.pause(victim, scene.cluster.now + seconds(rng.u64(1..10))),
+    }
+    let end = scene.cluster.now + seconds(12);
+    while scene.cluster.now < end {
+        watch(&mut scene, seed, Some(&mut struck));
     }
     let stands_still = (0..4).any(|_| {
         let places = scene.places();
@@ -129,14 +185,9 @@ fn strike_a_shuffle(seed: u64) -> bool {
         places == scene.places()
     });
     assert!(stands_still, "seed {seed} still moves");
-    for ((before, mut after), (handle, _)) in places.iter().zip(scene.places()).zip(&scene.values) {
-        // As above, a move to the victim may end before anyone can know of its death.
-        let log = &scene.cluster.log;
-        let mut keepers = log.view.group_of(handle.value).into_iter().flat_map(|it| &it.keepers);
-        if is_crash && !before.contains(&victim) && keepers.any(|it| log.machine_of(*it) == victim)
-        {
-            after.push(victim);
-        }
+    let taken = struck.places_taken(&scene);
+    for ((before, mut after), has_taken) in places.iter().zip(scene.places()).zip(taken) {
+        after.extend(has_taken.then_some(victim));
         let left = before.iter().filter(|it| !is_crash || **it != victim).count();
         let due = left.min(scene.cluster.settings.copies);
         assert!(after.len() >= due, "seed {seed}: {before:?} became {after:?}");

@@ -244,6 +244,11 @@ impl<S: Space> Admission<S> {
         self.repairs.prefer(groups, now);
     }
 
+    /// A call waits for these, wherever they are going. Say so as often.
+    pub fn let_repairs_pass(&mut self, groups: &[GroupId], now: Time) {
+        self.repairs.let_pass(groups, now);
+    }
+
     /// Its bundle has failed, and its room has been dropped. Seek it again.
     pub fn give_back(&mut self, value: ValueId) {
         let Some(wanted) = self.wanted.get_mut(&value) else { return };
@@ -255,8 +260,10 @@ impl<S: Space> Admission<S> {
     pub fn take_stalled_repairs(
         &mut self,
         quiet_for: impl Fn(ValueId) -> Duration,
+        now: Time,
     ) -> Vec<ValueId> {
-        let stalled = self.repairs.take_stalled(quiet_for);
+        let stalled =
+            [self.repairs.take_overtaken(now), self.repairs.take_stalled(quiet_for)].concat();
         stalled.iter().for_each(|value| self.set_state(*value, State::Asking));
         stalled
     }

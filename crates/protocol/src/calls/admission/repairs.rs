@@ -4,7 +4,8 @@
 //! same sources share a queue, so a silent host holds up only the repairs that need it. In a queue
 //! they go group by group, since only a whole one is of use, and a group that stalls goes to the back.
 //! So does a value within its group, since its source may be unable to read it, and able to read the rest.
-//! The groups that calls wait for go first.
+//! The groups that calls wait for go first. Those that share a link with one, here or on another host, rest for most
+//! of the time. They never stop, since the awaited one may be slow for a reason of its own.
 //!
 //! One that finds no room is tried again in every turn, so that it never has to be lucky. Groups that
 //! share out too little room would all leave together, for the same next host. So one is left to finish.
@@ -45,10 +46,22 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// A call says every second that it still waits.
 const AWAITED_FOR: Duration = Duration::from_secs(3);
 
+/// Groups that give way stop their pulls, and rest for this long. After that they rest for this many times as long
+/// as their last pulls took.
+const FIRST_REST: Duration = Duration::from_secs(10);
+const REST_FOR_EACH_TURN: u32 = 7;
+
 #[derive(Default)]
 pub struct Repairs {
     /// The groups that calls wait for, and until when.
     awaited: BTreeMap<GroupId, Time>,
+    /// The same, of any newcomer, if their bytes are moving.
+    ahead: BTreeMap<GroupId, Time>,
+    /// The groups here that give way to those.
+    behind: BTreeSet<GroupId>,
+    /// Those whose pulls have been stopped for that. It throws bytes away, so it happens once.
+    stopped: BTreeSet<GroupId>,
+    rest_until: Time,
     /// Those that it has been too full for. Full hosts take turns for ever, so their copying is no progress.
     refused: BTreeSet<GroupId>,
     /// Those whose refusal was forgotten when they were allowed to overdraw. That happens once.
@@ -81,6 +94,8 @@ struct Queue {
     running: Vec<(u64, ValueId)>,
     /// A bundle has failed, so each value goes by itself.
     is_wary: bool,
+    /// Since when it has been pulling for groups that give way.
+    behind_since: Option<Time>,
 }
 
 /// Those of one group that wait, each with its size.
@@ -191,10 +206,26 @@ impl Repairs {
         }
     }
 
+    pub fn let_pass(&mut self, groups: &[GroupId], now: Time) {
+        self.ahead.extend(groups.iter().map(|group| (*group, now + AWAITED_FOR)));
+    }
+
     pub fn review_wishes(&mut self, node: &Node, now: Time) {
         self.awaited.retain(|_, until| now < *until);
+        self.ahead.retain(|_, until| now < *until);
+        self.behind.clear();
+        if self.ahead.is_empty() {
+            self.rest_until = Time::ZERO;
+        } else {
+            let groups = self.queues.values().flat_map(|queue| &queue.backlogs).map(|it| it.group);
+            self.behind.extend(groups.filter(|id| {
+                !(self.awaited.contains_key(id) || self.ahead.contains_key(id))
+                    && node.is_rival(*id, self.ahead.keys().copied())
+            }));
+        }
         let is_short = |id| node.view().groups.get(&id).is_some_and(|it| it.newcomer.is_some());
         self.forgiven.retain(|id| is_short(*id));
+        self.stopped.retain(|id| is_short(*id));
         self.refused.retain(|&id| {
             is_short(id) && !(node.overdraft_for(id).is_some() && self.forgiven.insert(id))
         });
@@ -213,9 +244,18 @@ impl Repairs {
     ) {
         self.queues.retain(|_, queue| queue.tidy());
         let mut is_refused = false;
-        for (sources, Queue { backlogs, running, is_wary }) in &mut self.queues {
+        let is_rest_over = self.rest_until <= now;
+        for (sources, Queue { backlogs, running, is_wary, behind_since }) in &mut self.queues {
+            let is_busy = |running: &[(u64, ValueId)]| {
+                !self.behind.is_empty()
+                    && running.iter().any(|it| self.behind.contains(&it.1.group()))
+            };
+            let may_pull_behind = is_rest_over && behind_since.is_none();
             let is_bundling = !*is_wary && has_a_turn(running);
-            for Backlog { due, without_room, taken_bytes, .. } in backlogs {
+            for Backlog { group, due, without_room, taken_bytes, .. } in backlogs {
+                if !may_pull_behind && self.behind.contains(group) {
+                    continue;
+                }
                 // If the smallest does not fit, none does.
                 let mut may_fit = true;
                 while has_a_turn(running) || is_bundling && can_bundle_more(running) {
@@ -237,6 +277,12 @@ impl Repairs {
                         Start::NotDue => {}
                     }
                 }
+            }
+            if is_busy(running) {
+                behind_since.get_or_insert(now);
+            } else if let Some(since) = behind_since.take() {
+                let rest = now.saturating_sub(since) * REST_FOR_EACH_TURN;
+                self.rest_until = self.rest_until.max(now + rest);
             }
         }
         if !is_refused {
@@ -311,6 +357,21 @@ impl Repairs {
     fn short_of_room(&self) -> impl Iterator<Item = &Backlog> {
         let backlogs = self.queues.values().flat_map(|queue| &queue.backlogs);
         backlogs.filter(|backlog| !backlog.without_room.is_empty())
+    }
+
+    /// Takes their turns from the pulls of groups that have begun to give way. The caller must stop them.
+    pub fn take_overtaken(&mut self, now: Time) -> Vec<ValueId> {
+        let (new, mut overtaken) = (&self.behind - &self.stopped, Vec::new());
+        for queue in self.queues.values_mut() {
+            let running = queue.running.extract_if(.., |(_, value)| new.contains(&value.group()));
+            for (size, value) in Vec::from_iter(running) {
+                queue.backlog(value.group()).due.push_front((size, value));
+                (queue.behind_since, self.rest_until) = (None, now + FIRST_REST);
+                overtaken.push(value);
+            }
+        }
+        self.stopped.extend(new);
+        overtaken
     }
 
     /// Takes their turns from the pulls that keep others waiting. The caller must stop them.

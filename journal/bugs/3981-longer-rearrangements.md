@@ -15,7 +15,7 @@ In a job with no memory free beyond its stores, groups move out of the way, and 
 
 **What is left.** Layouts from which no series of moves leads to an arrangement, since a move must copy a group before it frees it. They are 5 of 1,647 tight ones in such a job, and none in a job with memory to spare.
 [No rule can repair them from there](../decisions/shuffles.md#what-no-rule-can-do) unless it leaves a whole value with one copy, or in one rack, or takes memory that the job does not have.
-But three of the five had a way at the death, which the repairs of other groups closed.
+But three of the five had a way at the death, which the repairs of other groups closed. [Repairing the largest first](../decisions/largest-first.md) was tried, and does not mend that.
 
 **Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/keeping/test_repairs.py`, passes. So does `so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there`, in `testing/sim/tests/layouts/main.rs`.
 `so_does_one_whose_job_has_no_memory_to_spare`, beside it, is expected to fail, and so is `so_does_one_whose_job_has_no_memory_to_spare_if_any_did_at_the_death`.

@@ -5,6 +5,6 @@
 **Cause.** A lookup is answered once every keeper has this epoch's inventory, so a silent one must first be replaced. The newcomer did not know which groups calls were waiting for, and the calls did not know that it was copying.
 
 **Fixed.** The caller's host tells the newcomer, which pulls that group first, and says while it moves. None of the 160 lookups raises now.
-They are not yet as quick as was promised: that is [bug 5353](5353-an-awaited-repair-shares-its-links.md).
+They were not yet as quick as was promised: that was [bug 5353](5353-an-awaited-repair-shares-its-links.md).
 
-**Tests.** `test_a_lookup_waits_for_a_repair_that_is_moving`, in `tests/fetches/test_slow_links.py`, and `a_ticket_waits_for_the_repair_of_its_own_group_and_no_other`, in `testing/sim/tests/busy_links.rs`.
+**Tests.** `test_a_ticket_waits_for_a_repair_that_is_moving_and_a_lookup_for_none`, in `tests/fetches/test_slow_links.py`, and `a_ticket_waits_for_the_repair_of_its_own_group_and_no_other`, in `testing/sim/tests/busy_links.rs`.

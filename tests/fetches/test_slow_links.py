@@ -319,8 +319,8 @@ def test_a_fetch_a_part_and_a_long_message_outlast_it_too(start, connect, tmp_pa
 
 
 @isolated
-def test_a_lookup_waits_for_a_repair_that_is_moving(start, connect, tmp_path):
-    """Bug 5104."""
+def test_a_ticket_waits_for_a_repair_that_is_moving_and_a_lookup_for_none(start, connect, tmp_path):
+    """Bugs 5104 and 5353."""
     cluster = start(3, memory="256MiB", expel_after=EXPEL_AFTER)
     worker = connect(owner := cluster.nodes[0])
     worker.publish("state", state := worker.put(bytes(28 * MB)))
@@ -330,6 +330,8 @@ def test_a_lookup_waits_for_a_repair_that_is_moving(start, connect, tmp_path):
     # By then the repair has begun, and with it an epoch that the dead keeper will never confirm.
     time.sleep(4)
     assert worker.lookup("state").id == state.id
+    assert backup.id in state.hosts or len(state.hosts) == 1, "the repair is over"
+    assert worker.loads(worker.dumps(state)).id == state.id
     assert time.monotonic() - began > PATIENCE_SECONDS
 
 

@@ -101,6 +101,21 @@ def test_added_hosts_take_the_backups_that_fill_an_idle_one(start, connect):
     assert all(it.fetch() == bytes([number]) * 2 * MB for number, it in enumerate(kept))
 
 
+def test_a_full_host_sheds_what_only_other_hosts_workers_hold(start, connect):
+    cluster, kept = start(5, memory=32 * MB), []
+    maker, holder = map(connect, cluster.nodes[:2])
+    # Twice the maker's store, and with the backups four fifths of all five.
+    for number in range(128):
+        with maker.put(bytes([number]) * (MB // 2)) as handle:
+            maker.send(holder.id, handle)
+        kept.append(holder.recv(timeout=10).body)
+    cluster.nodes[0].kill()
+    reader = connect(cluster.add_node(memory=256 * MB))
+    holder.send(reader.id, kept)
+    read = reader.recv(timeout=30).body
+    assert all(it.fetch() == bytes([number]) * (MB // 2) for number, it in enumerate(read))
+
+
 def test_nothing_moves_while_every_host_has_room(start, connect):
     cluster = start(2, memory=64 * MB)
     worker = connect(cluster.nodes[0])

@@ -1,0 +1,45 @@
+---
+topic: The exchange, and scale
+summary: "Lookups that wait for no repair, and repairs that give way to one that a call waits for."
+---
+
+# Calls beside repairs
+
+## The problem
+
+In [bug 5353](../bugs/5353-an-awaited-repair-shares-its-links.md), one of five hosts lost power on links of 40 Mbit/s, and 104 of 160 lookups took longer than the promised 21 s. The last took 89 s.
+No order of repairs could mend that, since the names were in every group. In the simulator, the making of one ticket waited 219 s for a group that needs 96 s.
+
+## A load need not wait
+
+An owner's yes waited for every keeper to have this epoch's inventory, since one that had not might have obeyed an earlier owner's `Free`. Naming a newcomer begins an epoch, so it waited for the silent keeper to be replaced.
+
+- **An inventory of any epoch since this owner took over will do.** That covers every load whose group has lost a backup.
+- **A value in an edition that the owner's table still has can't have been freed.** An earlier owner frees it only on an `End`. The sender of that has applied the entry which replaces the edition, and that comes after the take-over.
+  So the `End` carries a view in which its receiver owns nothing. That covers lookups whose group has lost its owner.
+
+The owner's own copy of the ticket is no proof, since the old owner may have ended that without the backup's hearing. The flaw `TrustOwnEdition` shows it, in `crates/protocol/tests/hosts/names.rs`.
+The model checks and the simulator run the first rule. Their loads are not of editions, so the second rests on that argument and that test.
+
+The first idea was to have the loader read the log again once it was listed. That needs a round trip and a new question, and the owner has the table anyway.
+
+## Other repairs give way
+
+Making a ticket must wait for a second copy, so its repair should have the link. Its newcomer tells the newcomers of the other groups of that owner, and heeds the word itself for groups of any owner.
+
+| rule | the ticket waits, for a group that needs 96 s |
+| --- | --- |
+| none | 219 s |
+| The caller tells them, once the repair moves. They finish their pulls, and then pull for an eighth of the time. | 135 s |
+| The newcomer tells them, they stop their pulls once, and each queue rests for 10 s. | 119 s |
+| **The same, with one rest for the whole host.** | 111 s |
+
+We took the 119 s for a word that had lapsed. It was the dead host's expulsion, which changes each pull's sources, and so made a new queue that had not rested. The simulator also starts its pulls again then, which is 7 s of the 111.
+
+To stop the others altogether would be 8 s quicker. But an awaited repair may crawl for a reason of its own, and they are last copies too. This way their link being idle costs them 10 s, and then at most eight times their time, and only until the awaited one ends.
+A repair that has no room, or whose newcomer gets no bytes, holds up nobody. A drain gives way to nothing.
+
+## What is left
+
+- The load of an open or addressed ticket, or of a stream's item, still waits for the repair if the group's owner was lost.
+- With three copies a repair may pull from a backup, and only those that share an owner or a newcomer count as sharing a link.

@@ -10,16 +10,18 @@ summary: "Lookups that wait for no repair, and repairs that give way to one that
 In [bug 5353](../bugs/5353-an-awaited-repair-shares-its-links.md), one of five hosts lost power on links of 40 Mbit/s, and 104 of 160 lookups took longer than the promised 21 s. The last took 89 s.
 No order of repairs could mend that, since the names were in every group. In the simulator, the making of one ticket waited 219 s for a group that needs 96 s.
 
-## A load need not wait
+## A lookup need not wait
 
 An owner's yes waited for every keeper to have this epoch's inventory, since one that had not might have obeyed an earlier owner's `Free`. Naming a newcomer begins an epoch, so it waited for the silent keeper to be replaced.
 
-- **An inventory of any epoch since this owner took over will do.** That covers every load whose group has lost a backup.
-- **A value in an edition that the owner's table still has can't have been freed.** An earlier owner frees it only on an `End`. The sender of that has applied the entry which replaces the edition, and that comes after the take-over.
-  So the `End` carries a view in which its receiver owns nothing. That covers lookups whose group has lost its owner.
+**A value in an edition that the owner's table still has can't have been freed.** An earlier owner frees it only on an `End`. The sender of that has applied the entry which replaces the edition, and that comes after the take-over.
+So the `End` carries a view in which its receiver no longer owns the group. With this, all 160 lookups are answered 5 s after the loss, of which the script sleeps for 3.
 
 The owner's own copy of the ticket is no proof, since the old owner may have ended that without the backup's hearing. The flaw `TrustOwnEdition` shows it, in `crates/protocol/tests/hosts/names.rs`.
-The model checks and the simulator run the first rule. Their loads are not of editions, so the second rests on that argument and that test.
+The loads of the model checks and the simulator are not of editions, so the rule rests on that argument and that test.
+
+A second rule was built too: an inventory of any epoch since this owner took over will do. That spared any load whose group had lost a backup. But an open ticket's load then returned long before its end could reach the absent keeper.
+Three traps assert that it does not, and the window of [bug 96](../bugs/096-node-dies-in-ticket-call.md) would have grown from a moment to a whole repair. It came with "Let a load wait for no repair where no keeper can have freed its values", and went with "Spare only lookups the wait for a silent keeper".
 
 The first idea was to have the loader read the log again once it was listed. That needs a round trip and a new question, and the owner has the table anyway.
 
@@ -41,5 +43,5 @@ A repair that has no room, or whose newcomer gets no bytes, holds up nobody. A d
 
 ## What is left
 
-- The load of an open or addressed ticket, or of a stream's item, still waits for the repair if the group's owner was lost.
+- The load of an open or addressed ticket, or of a stream's item, still waits for the repair.
 - With three copies a repair may pull from a backup, and only those that share an owner or a newcomer count as sharing a link.

@@ -2,11 +2,9 @@
 //!
 //! A keeper that has not had this owner's inventory may have obeyed an earlier owner's `Free`, and may own the group
 //! next. If it is silent, the yes must wait until it has been replaced, which takes as long as the group's repair.
-//! In two cases no keeper can have freed the value, and nothing waits. See journal/decisions/calls-beside-repairs.md.
 //!
-//! - Every keeper has had an inventory since this node began to own the group. Any later keeper had one as a newcomer.
-//! - The value is in an edition that this host's table still has. Whoever ends that has applied a later entry, and so
-//!   speaks in a view that no earlier owner owns the group in.
+//! But no keeper can have freed a value of an edition that this host's table still has. Whoever ends that has applied a later
+//! entry, and so speaks in a view in which no earlier owner owns the group. See journal/decisions/calls-beside-repairs.md.
 
 use std::mem::take;
 
@@ -15,8 +13,6 @@ use crate::{Flaw, Message, NodeId, ValueId, context::Context, table::Table};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Checks {
-    /// The first case holds. It lasts for as long as this node owns the group.
-    pub is_settled: bool,
     /// Those that have yet to be looked up in the table.
     new: Vec<Check>,
     waiting: Vec<Check>,
@@ -38,18 +34,14 @@ impl Check {
 }
 
 impl Checks {
-    pub fn add(&mut self, cx: &mut Context, check: Check) {
-        if self.is_settled { check.answer(cx) } else { self.new.push(check) }
+    pub fn add(&mut self, check: Check) {
+        self.new.push(check);
     }
 
     /// Every keeper has this epoch's inventory.
-    pub fn settle(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.is_settled, true) {
-            take(&mut self.waiting)
-                .into_iter()
-                .chain(take(&mut self.new))
-                .for_each(|it| it.answer(cx));
-        }
+    #[inline]
+    pub fn answer_all(&mut self, cx: &mut Context) {
+        self.waiting.drain(..).chain(self.new.drain(..)).for_each(|check| check.answer(cx));
     }
 
     pub fn len(&self) -> usize {

@@ -4,7 +4,7 @@
 //! confirmed it. That includes an absent keeper, which confirms nothing. So whichever keeper owns
 //! the group next, however late, agrees with all that was said. Only a load that is taken back is
 //! answered sooner, once its ticket has ended: that answer promises nothing. And a [check](super::checks)
-//! changes nothing, so a yes waits only while some keeper may have obeyed an earlier owner.
+//! changes nothing, so a yes waits only while some keeper may have freed its values.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -160,7 +160,7 @@ impl Owner {
 
     /// Says that some values are here, as soon as no keeper can have freed them.
     pub fn answer_yes(&mut self, cx: &mut Context, check: Check) {
-        self.checks.add(cx, check);
+        self.checks.add(check);
         self.release_answers(cx);
     }
 
@@ -363,7 +363,7 @@ impl Owner {
         let confirmed =
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
         if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
-            self.checks.settle(cx);
+            self.checks.answer_all(cx);
             while let Some(due) = self.answers.first_entry().filter(|due| *due.key() <= confirmed) {
                 for Answer { asker, message, saved } in due.remove() {
                     saved.and_then(|id| self.unconfirmed.remove(&id));

@@ -68,8 +68,12 @@ impl Keeper {
         let answer = Message::Answer { token, are_there, lost: Vec::new() };
         if is_yes {
             owner.answer_yes(cx, Check { asker, token, values: named() });
-            let waits = !owner.checks.is_settled;
-            return self.has_new_checks |= waits;
+            if owner.checks.len() > 0 {
+                let first = handles[0].value;
+                let is_published = |(id, _)| self.tickets.label(first, id).is_some();
+                self.has_new_checks |= self.tickets.of(first).any(is_published);
+            }
+            return;
         }
         // Even a plain no waits for the followers: one may have taken over, and still have the value.
         owner.mirror(cx, op.clone(), values.clone());

@@ -142,7 +142,6 @@ impl Keeper {
             let mut owner = Owner::begin(cx, id, group, puts, page);
             if let Some(last) = self.owner(id).filter(|_| is_same_tenure) {
                 owner.unconfirmed = take(&mut last.unconfirmed);
-                owner.checks.is_settled = last.checks.is_settled;
             }
             Role::Owner(owner)
         } else {

@@ -6,9 +6,14 @@
 use std::{cell::RefCell, mem, time::Duration};
 
 use moorings_client::{
-    Error, ErrorKind, Handle, Message, Result, Select, StartedPut, To, Value, Wait, awake_time,
-    layers::{Ending, Heading, Ranks, has_gone, nonsense, out_of_step, refused, without_pausing},
+    Error, ErrorKind, Handle, Message, Order, Result, Select, StartedPut, To, Value, Wait,
+    awake_time,
+    layers::{
+        Ending, Heading, Packing, Ranks, has_gone, nonsense, out_of_step, refused, without_pausing,
+    },
 };
+
+use crate::elements::{Packer, Source};
 use serde::{Deserialize, Serialize};
 
 /// How long a copy that is being seen through waits for each answer of its node.
@@ -211,10 +216,23 @@ impl Line<'_> {
     }
 
     pub fn start_put(&mut self, value: Value, backup: Backup) -> Result<(Handle, StartedPut)> {
+        let (worker, is_early) = (&self.ranks.worker, matches!(backup, Backup::DuringTheCopy));
+        self.copy_to_store(|wait| worker.start_put_with(value, is_early, wait))
+    }
+
+    /// Copies these into the store on this thread, end to end and each in C order.
+    pub fn pack(&mut self, tiles: &[Source], nbytes: usize) -> Result<Packing> {
         let worker = &self.ranks.worker;
+        self.copy_to_store(|wait| {
+            let (mut room, mut packer) =
+                (Packing::new(worker, nbytes, wait)?, Packer::new(tiles, Order::C));
+            room.fill(wait, |place| packer.fill(place)).map(|()| room)
+        })
+    }
+
+    fn copy_to_store<T>(&mut self, copy: impl Fn(Wait) -> Result<T>) -> Result<T> {
         let started = self.copy(|_, wait, patience| {
-            let wait = patience.map_or(wait, |it| wait.for_at_most(it).but_for_copies());
-            worker.start_put_with(value, matches!(backup, Backup::DuringTheCopy), wait)
+            copy(patience.map_or(wait, |it| wait.for_at_most(it).but_for_copies()))
         });
         started.map_err(|error| match error.kind {
             ErrorKind::NotSaved if self.wait.has_run_out() => {

@@ -15,11 +15,8 @@ use moorings_client::{
     plain::{MARK, Token},
 };
 
-use super::{Outgoing, StepTile, TeamWriter, layout::RankLayout};
-use crate::{Source, round::may_pass};
-
-/// Opening the store's pages for fewer bytes costs more than copying them twice.
-const LEAST_BYTES_TO_STORE: usize = 128 << 10;
+use super::{LEAST_BYTES_TO_STORE, Outgoing, StepTile, TeamWriter, layout::RankLayout};
+use crate::{Source, elements::Packer, round::may_pass};
 
 /// After this the step is kept in this process, and its end waits for room as any put does.
 const PATIENCE_FOR_ROOM: Duration = Duration::from_millis(100);
@@ -196,7 +193,11 @@ impl Bytes {
             Some(room) if bytes.len() >= LEAST_BYTES_TO_STORE && bytes.end <= room.nbytes() => {
                 room.with(bytes.clone(), |place| {
                     place[..waiting].copy_from_slice(&self.rest);
-                    tile.pack_into(&mut place[waiting..], order);
+                    if crate::trial('n') {
+                        Packer::new(std::slice::from_ref(tile), order).fill(&mut place[waiting..])
+                    } else {
+                        tile.pack_into(&mut place[waiting..], order)
+                    }
                 })?;
                 self.stored = bytes.end;
                 self.rest.clear();

@@ -8,6 +8,7 @@
 
 mod by_fields;
 mod gatherer;
+mod habits;
 mod layout;
 mod received;
 
@@ -31,6 +32,9 @@ use crate::{
 };
 
 const MOST_STEPS_ON_THEIR_WAY: u64 = 2;
+
+/// Opening the store's pages for fewer bytes costs more than copying them twice.
+const LEAST_BYTES_TO_STORE: usize = 128 << 10;
 
 /// What one rank writes at one step.
 pub struct Step<'a> {
@@ -224,6 +228,9 @@ impl TeamWriter {
             let meta = &Description::Array { dtype: "|u1", shape, order: Order::C }.to_meta();
             writing.pledge = Some(match own.room {
                 Some(room) => room.start_put(meta, site)?,
+                None if nbytes >= LEAST_BYTES_TO_STORE && crate::trial('d') => {
+                    line.pack(&own.tiles, nbytes)?.start_put(meta, site)?
+                }
                 None => Source::joined(&own.tiles, Order::C, |parts| {
                     let value = Value { meta, site, ..Value::new(parts) };
                     line.start_put(value, Backup::AfterTheCopy).map(|(pledge, _)| pledge)

@@ -10,7 +10,10 @@ use std::{
 use moorings_client::{Handle, Result, Wait, Worker, layers::nonsense};
 use moorings_streams::{Contents, Item, STEP_MARK};
 
-use super::layout::{Digest, StepBody, StepField, fields_of};
+use super::{
+    habits::{Habit, Wholes},
+    layout::{Digest, StepBody, StepField, fields_of},
+};
 use crate::{Part, Span, Target, fetch_parts};
 
 /// A model may take turns among a few, as when it writes some fields daily and others monthly.
@@ -18,7 +21,7 @@ const MOST_KNOWN_LAYOUTS: usize = 8;
 
 /// Those that one reader has last met, the newest first.
 #[derive(Default)]
-pub struct KnownLayouts(Mutex<VecDeque<(Digest, Arc<[StepField]>)>>);
+pub struct KnownLayouts(Mutex<VecDeque<(Digest, Arc<[StepField]>, Habit)>>);
 
 /// Each rank's value is held from when it is first read.
 pub struct ReceivedStep {
@@ -27,6 +30,7 @@ pub struct ReceivedStep {
     contents: Contents,
     fields: Arc<[StepField]>,
     held: Mutex<BTreeMap<usize, Arc<Handle>>>,
+    wholes: Wholes,
 }
 
 /// The parts of one read, and the place of each one's value.
@@ -51,10 +55,12 @@ impl ReceivedStep {
             }
         };
         let mut known = lock(&known.0);
-        known.retain(|it| it.0 != layout);
-        known.push_front((layout, fields.clone()));
+        let old = known.iter().position(|it| it.0 == layout).and_then(|at| known.remove(at));
+        let mut habit = old.map(|it| it.2).unwrap_or_default();
+        let wholes = habit.next_step();
+        known.push_front((layout, fields.clone(), habit));
         known.truncate(MOST_KNOWN_LAYOUTS);
-        Ok(Self { item: item.clone(), contents, fields, held: Mutex::default() })
+        Ok(Self { item: item.clone(), contents, fields, held: Mutex::default(), wholes })
     }
 
     pub fn worker(&self) -> &Worker {
@@ -82,7 +88,11 @@ impl ReceivedStep {
 
     pub fn fetch(&self, StepParts(parts, places): &StepParts, wait: Wait) -> Result<()> {
         let held = self.hold(places, wait)?;
-        fetch_parts(self.worker(), &Vec::from_iter(held.iter().map(|it| &**it)), parts, wait)
+        let values = Vec::from_iter(held.iter().map(|it| &**it));
+        let others = self.wholes.fill(self.worker(), (parts, places, &values), wait)?;
+        let (values, parts): (Vec<_>, Vec<_>) =
+            others.into_iter().map(|index| (values[index], parts[index].clone())).unzip();
+        fetch_parts(self.worker(), &values, &parts, wait)
     }
 
     fn body(&self) -> StepBody<'_> {
@@ -112,6 +122,6 @@ impl StepField {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,6 +1,6 @@
 //! A put whose bytes the caller writes straight into the store, over many calls, before its backup starts.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use moorings_ipc::{Call, Request};
 use moorings_types as protocol;
@@ -10,7 +10,11 @@ use crate::{
     copy::{Room, no_memory},
     label::Label,
     put::allow_in_clear_if_array,
+    task,
 };
+
+/// A whole number of huge pages.
+const PIECE_BYTES: usize = 4 << 20;
 
 /// Room in the store. Dropping it gives that back, unless its put has started.
 pub struct Packing {
@@ -34,6 +38,20 @@ impl Packing {
         // The pages of an expelled worker's room have gone back, and a forked child has none.
         self.worker.check()?;
         self.room.whole().0.fill_part(bytes, visit).map_err(no_memory)
+    }
+
+    /// Lends all of it, in pieces and in order. Between those the caller can give up, and other tasks run.
+    pub fn fill(&mut self, wait: Wait, mut write: impl FnMut(&mut [u8])) -> Result<()> {
+        let wait = if wait.spares_copies { wait.without_deadline() } else { wait };
+        let mut timer = wait.with_grace().without_interruptions().start();
+        for start in (0..self.len).step_by(PIECE_BYTES) {
+            if start > 0 {
+                timer.next_sleep("a value to be copied")?;
+                task::pause(Duration::ZERO, &mut || true)?;
+            }
+            self.with(start..self.len.min(start + PIECE_BYTES), &mut write)?;
+        }
+        Ok(())
     }
 
     /// Gives a pledge, as [`Worker::start_put`] does. After that the bytes must be left alone.

@@ -5,7 +5,6 @@
 
 import argparse
 import json
-import os
 import re
 import subprocess
 import sys
@@ -25,8 +24,6 @@ ADIOS2, FOLDER = ROOT / ".tools/adios2-mpi", ROOT / "build/compare-streams"
 
 def build(system: str) -> Path:
     program, ours = FOLDER / system, ROOT / "target/release"
-    if program.exists():
-        return program
     words: list[str | Path]
     if system.startswith("sst"):
         words = ["cc", HERE / "stream_sst.c", "-DADIOS2_USE_MPI", f"-I{ADIOS2}/include"]
@@ -51,7 +48,7 @@ def output_of(*words: object) -> str:
     done = subprocess.run(
         [*map(str, words)], cwd=FOLDER, capture_output=True, text=True, check=False
     )
-    return sys.exit(done.stderr[-4000:]) if done.returncode and not done.stdout else done.stdout
+    return sys.exit(done.stderr[-4000:]) if done.returncode else done.stdout
 
 
 def on_moorings(prefix: list[str], ranks_in: object, flags: list[str]) -> dict:
@@ -78,23 +75,20 @@ def on_sst(prefix: list[str], program: Path, flags: list[str]) -> dict:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
-    parser.add_argument("--trials", nargs="*", default=[])
     parser.add_argument("--repeats", type=int, default=3)
     options, flags = parser.parse_known_args()
     FOLDER.mkdir(parents=True, exist_ok=True)
     writers = {it: it if it in SYSTEMS[:2] else build(it) for it in options.systems}
     prefix, conditions = network()
     print(f"{conditions} Only Moorings keeps a backup. Waits are in ms: p50 (p99) / a copy's p50.")
-    turns = [(it, it) for it in options.systems] if not options.trials else [(it.partition(':')[0], it) for it in options.trials]
-    for system, title in turns * options.repeats:
-        writer, os.environ['STEP_TRIAL'] = writers[system], title.partition(':')[2]
+    for system, writer in [*writers.items()] * options.repeats:
         cases = (on_sst if system.startswith("sst") else on_moorings)(prefix, writer, flags)
         cells = (
             f"{name}: {it['write_ms']['p50']:.2f} ({it['write_ms']['p99']:.1f}) / "
             f"{it['copy_ms']['p50']:.2f}, {it['bytes_per_s'] / 1e9:.2f} GB/s"
             for name, it in cases.items()
         )
-        print(f"{title:11}", *cells, sep="  ", flush=True)
+        print(f"{system:15}", *cells, sep="  ", flush=True)
 
 
 if __name__ == "__main__":

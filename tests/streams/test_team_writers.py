@@ -342,6 +342,26 @@ def test_a_field_of_records_keeps_its_dtype_wherever_it_goes(teams, a, b):
                 assert (body[name][...] == expected).all()
 
 
+def test_a_reader_that_changes_its_habit_gets_what_it_asks_for(teams, a):
+    """A rank's value is fetched whole once a reader has taken nearly all of it, field by field."""
+    boxes = [np.s_[:, :], np.s_[:, :], np.s_[1:, 1::2], np.s_[:2], np.s_[::-1], np.s_[3, 5]]
+    whole, writers = np.arange(4 * 20_000.0).reshape(4, -1), open_writers(teams)
+    for step in range(len(boxes)):
+        for rank, writer in enumerate(writers):
+            own = whole[rank : rank + 1] + step
+            writer.write(
+                {name: Tile(own * len(name), (rank, 0), whole.shape) for name in ("u", "uv")}
+            )
+    close(writers)
+    for step, item in enumerate(a.reader("ocean", cursor="out")):
+        with item:
+            for name in "u", "uv", "u":
+                assert (
+                    item.body[name][boxes[step]] == (whole[boxes[step]] + step) * len(name)
+                ).all()
+    assert step == 5
+
+
 def test_an_opening_that_is_refused_is_refused_on_every_rank(teams):
     assert all(isinstance(it, moorings.Refused) for it in open_writers(teams, cursors=()))
     errors = on_each(teams, lambda team: team.writer("ocean", keep=1 + team.rank, cursors=["a"]))

@@ -154,7 +154,7 @@ def run(options: Namespace, stage: Stage) -> dict:
             observer.unpublish(f"{fields} fields")
             ends, waits = records[: work.readers], records[work.readers :]
             cases[f"{fields} fields"] = work.figures(fields, waits, ends)
-        gate = await_memory(stage, observer, values_before, monotonic() - 99)
+        gate = await_memory(stage, observer, values_before, monotonic())
     return {"workers": len(everyone), "cases": cases, "errors": {}, "gate": gate}
 
 

@@ -40,9 +40,3 @@ pub use writer::{
     FieldWriter, KnownLayouts, ReceivedStep, Step, StepField, StepParts, StepTile, TeamWriter,
     Whole,
 };
-
-fn trial(letter: char) -> bool {
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("STEP_TRIAL").unwrap_or_default());
-    TRIAL.contains(letter)
-}

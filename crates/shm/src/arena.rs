@@ -353,19 +353,12 @@ impl<'a> Piece<'a> {
     /// If it does not have them.
     pub fn fill_part(self, bytes: Range<usize>, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
         assert!(bytes.start <= bytes.end && bytes.end <= self.len);
-        static HUGE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("STEP_TRIAL").is_ok_and(|it| it.contains('h'))
-        });
-        if *HUGE && !bytes.is_empty() {
-            let (unit, first) = (stripes::UNIT_BYTES, self.offset as usize);
-            let start = ((first + bytes.start) / unit * unit).max(first) - first;
-            let end = ((first + bytes.end).next_multiple_of(unit) - first).min(self.len);
-            let piece = Piece { offset: self.offset + start as u64, len: end - start, ..self };
-            return piece.fill(|room| write(&mut room[bytes.start - start..bytes.end - start]));
-        }
-        let lead = if bytes.is_empty() { 0 } else { bytes.start % page_bytes() };
-        let (offset, len) = (self.offset + (bytes.start - lead) as u64, lead + bytes.len());
-        Piece { offset, len, ..self }.fill(|room| write(&mut room[lead..]))
+        // To open only part of a huge page would break it up.
+        let (unit, first) = (stripes::UNIT_BYTES, self.offset as usize);
+        let start = ((first + bytes.start) / unit * unit).max(first) - first;
+        let end = ((first + bytes.end).next_multiple_of(unit) - first).min(self.len);
+        let piece = Piece { offset: self.offset + start as u64, len: end - start, ..self };
+        piece.fill(|room| write(&mut room[bytes.start - start..bytes.end - start]))
     }
 
     /// The room can be written to only during the call. `pwrite` would be as safe, but the kernel

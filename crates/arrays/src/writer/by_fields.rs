@@ -193,11 +193,7 @@ impl Bytes {
             Some(room) if bytes.len() >= LEAST_BYTES_TO_STORE && bytes.end <= room.nbytes() => {
                 room.with(bytes.clone(), |place| {
                     place[..waiting].copy_from_slice(&self.rest);
-                    if crate::trial('n') {
-                        Packer::new(std::slice::from_ref(tile), order).fill(&mut place[waiting..])
-                    } else {
-                        tile.pack_into(&mut place[waiting..], order)
-                    }
+                    Packer::new(std::slice::from_ref(tile), order).fill(&mut place[waiting..]);
                 })?;
                 self.stored = bytes.end;
                 self.rest.clear();

@@ -51,10 +51,7 @@ impl Habit {
         let mut uses = mem::take(&mut *lock(&last));
         uses.retain(|_, it| it.reads > 1 && it.bytes >= it.of_bytes / 4 * 3);
         let mut rest = lock(&self.rest);
-        if *rest > 0
-            || uses.values().map(|it| it.of_bytes).sum::<u64>() > MOST_BYTES
-            || !crate::trial('w')
-        {
+        if *rest > 0 || uses.values().map(|it| it.of_bytes).sum::<u64>() > MOST_BYTES {
             uses.clear();
         }
         *rest = rest.saturating_sub(1);

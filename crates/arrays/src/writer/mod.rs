@@ -228,7 +228,7 @@ impl TeamWriter {
             let meta = &Description::Array { dtype: "|u1", shape, order: Order::C }.to_meta();
             writing.pledge = Some(match own.room {
                 Some(room) => room.start_put(meta, site)?,
-                None if nbytes >= LEAST_BYTES_TO_STORE && crate::trial('d') => {
+                None if nbytes >= LEAST_BYTES_TO_STORE => {
                     line.pack(&own.tiles, nbytes)?.start_put(meta, site)?
                 }
                 None => Source::joined(&own.tiles, Order::C, |parts| {

@@ -26,6 +26,8 @@ A rank waits only if two of its steps are unconfirmed. Its layout goes along onl
 
 ## Figures
 
+These are of the first design's copy and layout. [A later page](steps-beside-sst.md) has what replaced them.
+
 All are from three cores of a machine that had a load of 50 to 110, with neither huge pages nor protection keys, and a build without LTO. They are medians in ms, of one run each, so differences under a fifth mean little.
 `bench/team_writer.py` has five ranks on three nodes, which write in turn.
 

@@ -1,0 +1,53 @@
+---
+topic: Streams and teams
+summary: "Copying past the caches, whole values for readers that take all, and a layout that is fetched once."
+---
+
+# A team's steps, beside SST
+
+## The problem
+
+A model should be blocked no longer than by ADIOS2's SST, and within 1.5 times a plain copy. Steps should reach the readers at twice SST's rate, and a reader's cost should not grow with the writing ranks.
+SST had never been run beside it. `make compare-streams` now does that, with the same tiles, period and bands.
+
+SST is given its best: writers and readers in C, tiles passed with their halos, no statistics, and all fields asked for at once. Python's interface has no way to pass a halo, so it would copy twice.
+Its readers keep no state, and nothing has a backup. With `SpeculativePreloadMode=ON` its writers were blocked for 15 and 46 ms, against 4.3 and 3.2, at about the same rate.
+
+## What was tried
+
+The commit "Try four changes to a step's path, behind switches" has each by itself. These figures are from three cores of a machine with a load of 31, with one rank of 16 MB, one reader and three nodes.
+Each cell has two runs, in turn. The rates are of 15 steps, and vary by half.
+
+| | a write over a plain copy, 3 fields | 40 fields | GB a second, 40 fields |
+| --- | --- | --- | --- |
+| SST | 1.16, 1.11 | 1.10, 1.18 | 0.41, 0.42 |
+| Python, by an ordinary put | 1.22, 1.36 | 1.29, 1.24 | 0.50, 0.42 |
+| straight from the tiles, and read whole | 1.63, 1.74 | 1.83, 1.74 | 0.75, 1.09 |
+| **and past the caches** | 1.14, 1.30 | 0.99, 1.05 | 1.24, 1.24 |
+| C, read whole | 1.39, 1.19 | 1.99, 1.60 | 1.10, 1.08 |
+| and opening whole huge pages | 1.12, 1.12 | 1.35, 1.44 | 0.96, 1.59 |
+| **and past the caches** | 1.07, 1.38 | 1.66, 1.30 | 1.35, 1.33 |
+
+- **Straight from the tiles.** An ordinary put lists every row, cuts that list into pieces and starts threads. We expected doing without those to gain by itself, and it lost: one `memcpy` for each row of 1 KB reads every line of the cold room before it writes it.
+  The store's own uncached copy works in blocks of 16 KB, so it never applied to rows. Stores that bypass the caches, with a row's ends done in words, mend that. A rank's copy now uses only its own core.
+- **C gained nothing from that,** since its copy prefetched both sides. It uses the same code so that there is one.
+- **Whole huge pages.** Without protection keys, each field's pages are opened and closed by `mprotect`, which breaks up a huge page that it covers only in part.
+  Leaving the room open from the begin to the end would save the rest, but a program would then have the store's pages writable between calls. That was not built.
+- **Read whole.** A band of 40 fields was 40 round trips to other hosts, in turn. If a reader took three quarters of a rank's value at the last step of that layout, in several reads, the value is now fetched at the first.
+  It is pinned only until as much has been read again. A call that reads many fields at once would do as well, but programs would have to be written for it.
+  Whole values need room that parts do not, so they are limited to 256 MB a step and half a second. After a failure the reader goes by parts for 100 steps.
+
+## A reader among many ranks
+
+The layout has a tile for each rank and field, and was in every item. It is now a value of its own, which the gatherer puts when it changes. An item has its handle and its SHA-256, and a reader keeps the last eight that it has parsed.
+A digest serves where the value's id would not, when a model takes turns between daily and monthly fields. Fields with the same tiles share one search tree, and a tiling's text is made only if the field is sent on.
+
+`bench/many_ranks.py` reads two tiles of 40 fields' worth of layout. These are ms, from one run on the same busy machine.
+
+| writing ranks | first step | later steps | the reader's CPU in those |
+| --- | --- | --- | --- |
+| 16 | 6.4 | 3.2 | 0.93 |
+| 300 | 10.4 | 5.6 | 1.26 |
+| 1,000 | 17.1 | 3.6 | 1.05 |
+
+[Before](team-writer.md#figures), the first step of 300 ranks took 30 ms, and later ones twice as long as with 16. An item still lists a handle for each rank, which a reader fetches and skims.

@@ -21,7 +21,9 @@ const MOST_KNOWN_LAYOUTS: usize = 8;
 
 /// Those that one reader has last met, the newest first.
 #[derive(Default)]
-pub struct KnownLayouts(Mutex<VecDeque<(Digest, Arc<[StepField]>, Habit)>>);
+pub struct KnownLayouts(Mutex<VecDeque<Known>>);
+
+type Known = (Digest, Arc<[StepField]>, Habit);
 
 /// Each rank's value is held from when it is first read.
 pub struct ReceivedStep {

@@ -180,3 +180,23 @@ Both showed in one more run of the fast tests, after a whole run had passed.
 - `arbiter_of` read the command line of each of a launcher's children, and one of them had ended since they were listed. It now passes over such a child, and still demands exactly one arbiter.
 - `test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group` found 7 MB spilled while it set its scene, and not 6. It drops a draft that fills the store, and at once has another host put. By reading, the first backup came before the node had heard of the drop.
   The scene now waits until that room is back. We did not reproduce the failure.
+
+## Stalls on purpose
+
+One or two tests in a whole run had been failing, and seldom the same, so running a suspect again and again found nothing. Most of the causes above come down to a node that stands still for a moment.
+So we made that common. A script beside pytest found every node below it, and held its loop for 250 ms at random with `ptrace`, for about a tenth to a sixth of the time. `SIGSTOP` would not do, since `SIGCONT` also ends a test's own pauses.
+
+It ran over the 621 cases that ask where a value is or fill a store, and over about 1,250 other fast ones. These failed:
+
+| tests | cause | now |
+| --- | --- | --- |
+| Three whose scenes fill a store | At its deadline a call gives its node 0.1 s to say why it waited, and otherwise raises `Timeout`. The loops expected only `StoreFull`, or a put that is saved in time. | Six such loops are one, `until_full`, which asks again and raises the third `Timeout`. |
+| `test_a_crash_in_a_replacement_leaves_the_old_or_the_new_and_leaks_nothing` | It read the publisher's first edition, slept 0.1 s, and took it that there was a second. | The first counts too, here and in the test after it. |
+| Four that expect `StoreFull`, `Unavailable` or the node's own words from a call with a timeout | The same 0.1 s. | Unchanged. |
+| `test_nothing_is_sent_twice_when_every_link_is_as_slow` | A put rightly goes round a backup that stalls. | Unchanged. |
+
+The last two kinds have never been seen without these stalls. To accept `Timeout` there would be an excuse in a judgement, and a longer grace would let every call on a paused node overrun its timeout by more.
+The mend, if it is ever needed, is for a node to say what a call lacks when it begins to wait, and not when it is asked.
+
+We also read the scenes of the strict expected failures, and of the slow tests that rest on placement, and changed none for that.
+The run also found one slip of [filing the tests by subject](../decisions/tests-by-subject.md): three patterns had their file's old name with an escaped dot, which the script did not take for a path.

@@ -6,18 +6,15 @@
 
 mod crew;
 mod directory;
-mod doubt;
-mod family;
 mod files;
-mod history;
 mod lineage;
 mod load;
 mod manifest;
 mod marks;
-mod memory;
 mod npy;
 mod progress;
 mod pulse;
+mod records;
 mod salvage;
 mod save;
 mod scribe;
@@ -120,7 +117,7 @@ pub fn load_checkpoint(worker: &Worker, directory: &Path, wait: Wait) -> Result<
             Err(error) if error.kind == ErrorKind::NotFound => None,
             loaded => Some(loaded?),
         };
-        marks::remember(it, &[(marks::Mark::began_with_these_names(it)?, 0)])?;
+        marks::remember(it, &[(lineage::Mark::began_with_these_names(it)?, 0)])?;
         save::rehearse(it, &directory, loaded.as_ref().map_or(0, |it| it.nbytes))?;
         Ok(loaded)
     })

@@ -12,13 +12,12 @@ use super::{
     Saved, UNTIL_CLOSED,
     crew::{Crew, Done, Item},
     directory::{Listing, Lock},
-    doubt,
-    family::Family,
     files,
-    lineage::Found,
+    lineage::{Family, Found, doubt, memory},
     manifest::{FAILS_CHECKSUM, MOST_NAMES, Name, OBJECTS_FILE, damaged},
-    marks, memory,
+    marks::{self, fingerprint_of},
     progress::note_step,
+    records::{self, read_family},
     remark,
     scribe::{Object, Payload, Task},
 };
@@ -70,11 +69,11 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     }
     let visit = match (&beside, &family.saves[..]) {
         (Some((others, is_aside)), [picked]) => {
-            memory::visit_for(employer, picked, *is_aside, others, &home)?
+            records::visit_for(employer, picked, *is_aside, others, &home)?
         }
-        _ => memory::visit(&family, &home),
+        _ => memory::visit(&family, &fingerprint_of(&home)),
     };
-    memory::remember_load(employer, &selection, &home)?;
+    records::remember_load(employer, &selection, &home)?;
     marks::remember(employer, &visit)?;
     selection.remarks.iter().for_each(|it| remark(it));
     loaded.names.extend(all.iter().map(|it| it.name.clone()));
@@ -125,7 +124,10 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
         let listing = Listing::of(directory)?;
         listing.check_has_no_salvage(directory)?;
         if let Some(error) = listing.emptiness(directory) {
-            marks::remember(employer, &memory::visit(&Family::default(), directory))?;
+            marks::remember(
+                employer,
+                &memory::visit(&Family::default(), &fingerprint_of(directory)),
+            )?;
             return Err(error);
         }
         if listing.saves.is_empty() {
@@ -133,12 +135,12 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
             let real = directory.canonicalize().unwrap_or_else(|_| directory.into());
             let parent = real.parent().unwrap_or(&real);
             let Listing { saves, aside, .. } = Listing::of(parent).unwrap_or_default();
-            let beside = Some((Family::read(&saves), aside.iter().any(|it| it.1 == real)));
-            let family = Family::read(&[(0, directory.into())]);
+            let beside = Some((read_family(&saves), aside.iter().any(|it| it.1 == real)));
+            let family = read_family(&[(0, directory.into())]);
             return Ok(Source { family, home: parent.into(), beside, _locks });
         }
         let _locks = listing.saves.iter().filter_map(|(_, save)| Lock::to_read(save)).collect();
-        let family = Family::read(&listing.saves);
+        let family = read_family(&listing.saves);
         if Listing::of(directory)?.saves == listing.saves {
             for (_, path) in &listing.aside {
                 remark(&format!("{} is not loaded, since it was set aside", path.display()));

@@ -1,4 +1,4 @@
-//! What a cluster notes in its log about saves, since any worker on any host may save next.
+//! Reading and setting the [`Mark`]s, which are in the log since any worker on any host may save next.
 //!
 //! A mark has a number, which only rises, so it is safe to set again and in any order.
 
@@ -9,83 +9,24 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use aws_lc_rs::digest::{SHA256, digest};
 use moorings_client::{Result, Worker, layers::nonsense};
 use moorings_types::meaning::Meaning;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-use super::UNTIL_CLOSED;
+use super::{
+    UNTIL_CLOSED,
+    lineage::{Folder, Mark, fingerprint},
+};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 
 /// In one entry of the log.
 const MOST_AT_ONCE: usize = 2_000;
 
-/// A directory is given by [`fingerprint_of`].
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Mark {
-    History(Fact),
-    /// Its number is when the cluster first loaded or saved.
-    Began,
-    /// It has loaded from this directory, found no save there, or saved to it.
-    Visited {
-        directory: String,
-    },
-    /// This save was there at the time. If a prefix follows the directory, it counts only for saves of that.
-    Seen {
-        directory: String,
-        cluster: String,
-        time_us: u64,
-    },
-    /// So was the one with this number. That counts only while it can't be read.
-    SeenUnread {
-        directory: String,
-        number: u64,
-    },
-    /// It has made or loaded the save in this folder, all of which was under the prefix. That needs
-    /// none of its files, and does not pass to another save that takes its path.
-    /// A job's directory gets this too, once every host has written there.
-    Had {
-        inode: u64,
-        born: Option<Duration>,
-        prefix: String,
-    },
-    /// The fingerprint of the very objects and streams that it had as its job began.
-    BeganWith(String),
-    /// The fingerprint of a prefix and what its names mean. Its number is when the cluster last saved those.
-    Saved(String),
-}
-
-/// These are all recalled at once.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Fact {
-    Ancestor {
-        cluster: String,
-        prefix: String,
-    },
-    PassedOver {
-        cluster: String,
-        prefix: String,
-    },
-    Name(String),
-    /// It has loaded or made a save of that cluster's, which was in this directory.
-    Source {
-        cluster: String,
-        directory: String,
-    },
-}
-
 /// How the key of every [`Fact`] starts.
 const FACTS: &str = r#"{"History":"#;
 
 impl Mark {
-    pub fn had(save: &Path, prefix: &str) -> Option<Self> {
-        let folder = save.metadata().ok()?;
-        let born = folder.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        Some(Self::Had { inode: folder.ino(), born, prefix: prefix.into() })
-    }
-
     pub fn began_with_these_names(employer: &Worker) -> Result<Self> {
         let meanings = employer.meanings("", Duration::ZERO, UNTIL_CLOSED)?;
         let bytes = postcard::to_stdvec(&meanings).expect("they are plain data");
@@ -102,6 +43,12 @@ impl Mark {
     }
 }
 
+pub(super) fn folder_at(path: &Path) -> Option<Folder> {
+    let folder = path.metadata().ok()?;
+    let born = folder.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Some(Folder { inode: folder.ino(), born })
+}
+
 /// Of its path without links, even if it is made only later.
 pub(super) fn fingerprint_of(directory: &Path) -> String {
     let resolve = |known: &Path| {
@@ -110,10 +57,6 @@ pub(super) fn fingerprint_of(directory: &Path) -> String {
     };
     let real = directory.ancestors().find_map(resolve).unwrap_or_else(|| directory.into());
     fingerprint(real.as_os_str().as_bytes())
-}
-
-pub(super) fn fingerprint(bytes: &[u8]) -> String {
-    hex::encode(&digest(&SHA256, bytes).as_ref()[..8])
 }
 
 /// Those of them that the cluster has, and every [`Fact`].

@@ -16,14 +16,13 @@ use super::{
         IfBusy, Listing, Unfinished, bytes_in, check_is_for_saves, is_removable, retire,
         retire_despite_readers, set_aside, with_scratch,
     },
-    family::{Family, Succession},
     files, in_parallel,
-    lineage::Lineage,
+    lineage::{Family, Lineage, Mark, Succession},
     load,
     manifest::{self, AnyLineage, MOST_NAMES, Manifest, Name},
-    marks::{self, Mark},
-    memory::{self, Memory},
+    marks::{self, folder_at},
     progress::note_step,
+    records::{self, read_family},
     remark,
     scribe::{NOT_SHARED, Task},
 };
@@ -59,7 +58,7 @@ impl Sharing {
         if !is_checkpoint {
             return Ok(if has_saves { Self::ByWriters } else { Self::ByEveryHost });
         }
-        let rehearsed = Mark::had(directory, "");
+        let rehearsed = folder_at(directory).map(|it| it.had(""));
         let marks = marks::recall(employer, rehearsed.as_slice())?;
         let is_known = has_saves || rehearsed.is_some_and(|it| marks.contains_key(&it));
         Ok(if is_known { Self::NotNeeded } else { Self::ByEveryHost })
@@ -79,11 +78,11 @@ pub(super) fn save(
     // Before the names are read, so that a later save never has earlier names.
     let if_busy = if is_checkpoint { IfBusy::Wait } else { IfBusy::Refuse };
     let unfinished = Unfinished::begin(directory, if_busy)?;
-    let family = Family::read(&unfinished.earlier.saves);
+    let family = read_family(&unfinished.earlier.saves);
     // Likewise, or the names from before a load could pass for its descendants.
-    let mut memory = Memory::recall(employer, &family, directory, prefix)?;
+    let mut memory = records::recall(employer, &family, directory, prefix)?;
     let (saved, objects) = hold_names(employer, prefix, is_checkpoint)?;
-    memory.date(employer, &saved)?;
+    memory.date(marks::recall(employer, std::slice::from_ref(&saved))?.get(&saved).copied());
     let names = Vec::from_iter(objects.iter().map(|it| &*it.name));
     let Succession {
         lineage,
@@ -116,9 +115,9 @@ pub(super) fn save(
             directory.display()
         )));
     }
-    memory::remember_save(employer, &lineage, saved, &unfinished.path)?;
+    records::remember_save(employer, &lineage, saved, &unfinished.path)?;
     if let Some(rival) = rival {
-        let replaced = Family::read(&unfinished.earlier.aside).own_ancestors_of(&lineage);
+        let replaced = read_family(&unfinished.earlier.aside).own_ancestors_of(&lineage);
         write(employer, &unfinished.path, objects, lineage, sharing)?;
         let path = unfinished.set_aside()?;
         retire(&replaced);
@@ -224,8 +223,8 @@ pub(super) fn write_manifest(
 /// Fails as a checkpoint of so many bytes would.
 pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Result<()> {
     let listing = Listing::of(directory)?;
-    let family = Family::read(&listing.saves);
-    let next = family.succession(&Memory::recall(employer, &family, directory, "")?, &[]);
+    let family = read_family(&listing.saves);
+    let next = family.succession(&records::recall(employer, &family, directory, "")?, &[]);
     let spare = next.grandparents.iter().filter(|it| is_removable(it)).chain(&listing.partial);
     let spare_bytes: u64 = spare.map(|it| bytes_in(it)).sum();
     // Some disks give no size.
@@ -249,7 +248,7 @@ pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Resu
             .run_on_each(IfStuck::Fail, || Task::Write { save: save.into(), values: Vec::new() })
     })
     .map_err(for_the_caller)?;
-    marks::remember(employer, Mark::had(directory, "").map(|it| (it, 0)).as_slice())
+    marks::remember(employer, folder_at(directory).map(|it| (it.had(""), 0)).as_slice())
 }
 
 fn for_the_caller(mut error: Error) -> Error {

@@ -25,6 +25,9 @@ use super::{
     files::{self, Batch, cannot_write, sync_folder},
     for_every_host,
     lineage::Lineage,
+    marks::fingerprint_of,
+    random_id,
+    records::now_us,
     save::write_manifest,
 };
 
@@ -111,7 +114,8 @@ impl Salvage {
         }
         // Nothing may take it for a descendant of a save that has the names which it lacks.
         let names = contents.names.iter().map(|it| &*it.name);
-        let lineage = Lineage::of_first_save(&self.directory, names);
+        let lineage =
+            Lineage::of_first_save((random_id(), now_us()), fingerprint_of(&self.directory), names);
         let manifest = write_manifest(&unfinished.path, contents, lineage)?;
         let path = commit(&unfinished)?;
         self.saved_ids.extend(ids);

@@ -13,22 +13,28 @@ use moorings_client::{Error, Result};
 use rustc_hash::FxHashSet;
 
 use super::{
+    Folder, Found, Lineage, Memory,
     history::{History, Times},
-    lineage::{Found, Lineage},
-    memory::Memory,
 };
 
 #[derive(Default)]
-pub(super) struct Family {
+pub(crate) struct Family {
     /// The newest is last.
     pub saves: Vec<Found>,
-    /// Not even their outlines can be read.
-    pub unreadable: Vec<(u64, PathBuf, Error)>,
+    pub unreadable: Vec<Unreadable>,
+}
+
+/// Not even its outline can be read.
+pub(crate) struct Unreadable {
+    pub number: u64,
+    pub path: PathBuf,
+    pub folder: Option<Folder>,
+    pub why: Error,
 }
 
 /// What a load takes.
 #[derive(Default)]
-pub(super) struct Selection<'a> {
+pub(crate) struct Selection<'a> {
     /// The newest is first. Each is with whether each of its names is taken.
     pub parts: Vec<(&'a Found, Vec<bool>)>,
     /// That of all the parts together.
@@ -46,7 +52,7 @@ impl<'a> Selection<'a> {
 
 /// What a new save is to the others.
 #[derive(Default)]
-pub(super) struct Succession {
+pub(crate) struct Succession {
     pub lineage: Lineage,
     /// Another cluster's save of these names, which must stay the newest.
     pub rival: Option<PathBuf>,
@@ -64,21 +70,13 @@ pub(super) struct Succession {
 }
 
 impl Family {
-    pub fn read(saves: &[(u64, PathBuf)]) -> Self {
-        let mut family = Self::default();
-        for (number, path) in saves {
-            match Found::read(*number, path) {
-                Ok(mut save) => {
-                    family.saves.iter().rev().for_each(|earlier| save.follow(earlier));
-                    if save.lineage.doubted.is_none() {
-                        save.lineage.doubted = Some(family.seemingly_doubted_by(&save));
-                    }
-                    family.saves.push(save);
-                }
-                Err(why) => family.unreadable.push((*number, path.clone(), why)),
-            }
+    /// It has a higher number than any so far.
+    pub fn add(&mut self, mut save: Found) {
+        self.saves.iter().rev().for_each(|earlier| save.follow(earlier));
+        if save.lineage.doubted.is_none() {
+            save.lineage.doubted = Some(self.seemingly_doubted_by(&save));
         }
-        family
+        self.saves.push(save);
     }
 
     pub fn may_have_names(&self) -> bool {
@@ -97,8 +95,8 @@ impl Family {
         if let Some(why) = chosen.parts.iter().find_map(|(save, _)| save.damage.clone()) {
             return Err(why);
         }
-        if let Some((_, _, why)) = self.unreadable.iter().find(|it| !self.does_without(it.0)) {
-            return Err(why.clone());
+        if let Some(needed) = self.unreadable.iter().find(|it| !self.does_without(it.number)) {
+            return Err(needed.why.clone());
         }
         let remark = |why| format!("an earlier save is left out, since {why}");
         chosen.remarks.extend(self.damage().map(remark));
@@ -111,7 +109,7 @@ impl Family {
 
     fn damage(&self) -> impl Iterator<Item = &Error> {
         let outlined = self.saves.iter().filter_map(|it| it.damage.as_ref());
-        outlined.chain(self.unreadable.iter().map(|(_, _, why)| why))
+        outlined.chain(self.unreadable.iter().map(|it| &it.why))
     }
 
     /// Every name but those that a later save, or this history, covers.
@@ -218,7 +216,7 @@ impl Family {
         doubted.iter().for_each(|save| _ = new.unneeded.remove(&save.number));
         after.parts.iter().for_each(|(save, _)| _ = new.unneeded.remove(&save.number));
         let is_unneeded = |number: &u64| self.does_without(*number) || memory.had.contains(number);
-        new.unneeded.extend(self.unreadable.iter().map(|it| it.0).filter(is_unneeded));
+        new.unneeded.extend(self.unreadable.iter().map(|it| it.number).filter(is_unneeded));
 
         next.remarks.extend(self.damage().map(|why| format!("an earlier save stays, since {why}")));
         let is_foreign = |save: &&Found| {

@@ -7,11 +7,7 @@ use std::{collections::BTreeSet, path::Path};
 use moorings_client::{Error, layers::refused};
 use rustc_hash::FxHashSet;
 
-use super::{
-    family::{Family, Selection},
-    history::History,
-    lineage::{Found, Lineage},
-};
+use super::{Family, Found, Lineage, Selection, history::History};
 
 impl Family {
     /// Those of which the load would lack a name, each with one such.
@@ -78,7 +74,7 @@ impl Found {
     }
 }
 
-pub(super) fn refusal(directory: &Path, doubts: &[(&Found, &str)], selection: &Selection) -> Error {
+pub(crate) fn refusal(directory: &Path, doubts: &[(&Found, &str)], selection: &Selection) -> Error {
     let doubtful =
         doubts.iter().map(|(save, name)| format!("{} (with {name:?})", save.path.display()));
     let parts = selection.parts.iter().rev().map(|(save, _)| save.path.display().to_string());

@@ -1,23 +1,18 @@
-//! What a cluster remembers of its saves and loads, as [marks](super::marks) in its log.
+//! What a cluster remembers of its saves and loads, as [`Mark`]s in its log.
+//!
+//! A directory is given here by its fingerprint.
 
-use std::{
-    path::Path,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::path::Path;
 
-use moorings_client::{Result, Worker};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{
-    UNTIL_CLOSED,
-    family::{Family, Selection},
-    history::History,
-    lineage::{Found, Lineage},
-    marks::{self, Fact, Mark, fingerprint_of},
-};
+use super::{Family, Folder, Found, Lineage, Mark, Selection, history::History, mark::Fact};
+
+/// Each with the number that it is to have at least.
+pub(crate) type Marks = Vec<(Mark, u64)>;
 
 /// What bears on one save.
-pub(super) struct Memory {
+pub(crate) struct Memory {
     /// The new save's, but for the save itself and for what it does to the directory's saves.
     pub lineage: Lineage,
     /// The numbers of the unreadable saves that the cluster made or loaded, and that are under the prefix.
@@ -28,27 +23,26 @@ pub(super) struct Memory {
 }
 
 impl Memory {
-    /// If the cluster has never been to the directory, it has now.
-    pub fn recall(
-        employer: &Worker,
-        family: &Family,
-        directory: &Path,
-        prefix: &str,
-    ) -> Result<Self> {
-        let (cluster, directory) = (employer.cluster().to_string(), fingerprint_of(directory));
-        let visited = Mark::Visited { directory: directory.clone() };
-        let folders = Vec::from_iter(
-            family.unreadable.iter().filter_map(|it| Some((it.0, Mark::had(&it.1, prefix)?))),
-        );
-        let mut asked = vec![visited.clone(), Mark::Began];
-        for place in [&directory, &part_of(&directory, prefix)] {
+    /// The marks that [`Self::new`] needs, beside every [`Fact`].
+    pub fn questions(family: &Family, directory: &str, prefix: &str) -> Vec<Mark> {
+        let mut asked = vec![Mark::Visited { directory: directory.into() }, Mark::Began];
+        for place in [directory, &part_of(directory, prefix)] {
             asked.extend(family.saves.iter().map(|it| seen(it, place)));
             asked.extend(seen_unread(family, place));
         }
-        asked.extend(folders.iter().map(|it| it.1.clone()));
-        asked.extend(family.unreadable.iter().filter_map(|it| Mark::had(&it.1, "")));
-        let marks = marks::recall(employer, &asked)?;
+        let folders = family.unreadable.iter().filter_map(|it| it.folder);
+        asked.extend(folders.flat_map(|it| [it.had(prefix), it.had("")]));
+        asked
+    }
 
+    /// If the cluster has never been to the directory, it has now, and must set the marks that come with this.
+    pub fn new(
+        family: &Family,
+        (cluster, now_us): (String, u64),
+        (directory, prefix): (String, &str),
+        marks: FxHashMap<Mark, u64>,
+    ) -> (Self, Marks) {
+        let visited = Mark::Visited { directory: directory.clone() };
         let (mut whole, mut sources) = (History::default(), Vec::new());
         for (mark, &time_us) in &marks {
             let Mark::History(fact) = mark else { continue };
@@ -68,38 +62,37 @@ impl Memory {
         // The hosts' clocks may differ, and a recovery may have lost marks.
         let on_disk = family.saves.iter().flat_map(|it| it.lineage.history.ancestors.iter());
         let own = whole.ancestors.iter().chain(on_disk).filter(|it| it.0 == cluster);
-        let time_us = own.map(|it| it.2.saturating_add(1)).fold(now_us(), u64::max);
+        let time_us = own.map(|it| it.2.saturating_add(1)).fold(now_us, u64::max);
         let mut history = History::default();
         history.inherit(&whole, prefix);
 
-        let prefix = prefix.into();
+        let is_had = |folder: Folder| marks.contains_key(&folder.had(prefix));
+        let had = family.unreadable.iter().filter(|it| it.folder.is_some_and(is_had));
+        let (had, prefix) = (had.map(|it| it.number).collect(), prefix.into());
         let lineage =
             Lineage { cluster, time_us, prefix, directory, history, ..Lineage::default() };
-        let had = folders.iter().filter(|it| marks.contains_key(&it.1)).map(|it| it.0).collect();
-        let mut memory = Self { lineage, had, sources, marks };
+        let (mut memory, mut visit) = (Self { lineage, had, sources, marks }, Vec::new());
         if !memory.marks.contains_key(&visited) {
             let directory = &memory.lineage.directory;
             let old = family.saves.iter().filter(|it| !memory.may_have_overtaken(it, &whole));
             let unread = seen_unread(family, directory).filter(|_| memory.sources.is_empty());
             let old = old.flat_map(|it| sighting(it, directory)).chain(unread);
-            let visit = Vec::from_iter(old.chain([visited]).map(|it| (it, 0)));
-            marks::remember(employer, &visit)?;
-            memory.marks.extend(visit);
+            visit.extend(old.chain([visited]).map(|it| (it, 0)));
+            memory.marks.extend(visit.clone());
         }
-        Ok(memory)
+        (memory, visit)
     }
 
     /// A save of the very same editions as the one before keeps its time, as a copy would. So a job
-    /// that loads a save also descends from its twin in an archive.
-    pub fn date(&mut self, employer: &Worker, saved: &Mark) -> Result<()> {
+    /// that loads a save also descends from its twin in an archive. `same_us` is the time of such a one.
+    pub fn date(&mut self, same_us: Option<u64>) {
         let Lineage { cluster, prefix, time_us, repeated_us, history, .. } = &mut self.lineage;
-        if let Some(&then) = marks::recall(employer, std::slice::from_ref(saved))?.get(saved)
+        if let Some(then) = same_us
             && history.ancestors.prefixes(cluster, then + 1).next().is_none()
         {
             *repeated_us = Some(std::mem::replace(time_us, then));
         }
         history.ancestors.raise(cluster, prefix, *time_us);
-        Ok(())
     }
 
     /// The cluster may have loaded a copy of this directory, or this may be its run's second one.
@@ -128,9 +121,10 @@ impl Memory {
     pub fn unreadable_rival<'a>(&self, family: &'a Family) -> Option<&'a Path> {
         let is_seen =
             |number| self.has_sighting(|directory| Mark::SeenUnread { directory, number });
-        let unseen = family.unreadable.iter().filter(|it| !is_seen(it.0));
-        let mut unseen = unseen.filter(|it| !family.does_without(it.0)).map(|it| &*it.1);
-        unseen.find(|path| Mark::had(path, "").is_some_and(|it| !self.marks.contains_key(&it)))
+        let unseen = family.unreadable.iter().filter(|it| !is_seen(it.number));
+        let mut unseen = unseen.filter(|it| !family.does_without(it.number));
+        let is_foreign = |folder: Folder| !self.marks.contains_key(&folder.had(""));
+        unseen.find(|it| it.folder.is_some_and(is_foreign)).map(|it| &*it.path)
     }
 
     pub fn has_seen(&self, save: &Found) -> bool {
@@ -144,41 +138,38 @@ impl Memory {
 }
 
 /// What says that the cluster has found the directory as it is now.
-pub(super) fn visit(family: &Family, directory: &Path) -> Vec<(Mark, u64)> {
-    let directory = fingerprint_of(directory);
-    let visited = Mark::Visited { directory: directory.clone() };
+pub(crate) fn visit(family: &Family, directory: &str) -> Marks {
+    let visited = Mark::Visited { directory: directory.into() };
     family
         .saves
         .iter()
-        .flat_map(|it| sighting(it, &directory))
-        .chain(seen_unread(family, &directory))
+        .flat_map(|it| sighting(it, directory))
+        .chain(seen_unread(family, directory))
         .chain([visited])
         .map(|it| (it, 0))
         .collect()
 }
 
-/// What the cluster has seen by loading one save by its path. Comes before [`remember_load`].
+/// What the cluster has seen by loading one save by its path. `before` is its memory of all names until then.
 ///
 /// Whoever picks a save passes over the other states of its names on purpose. That says nothing of
 /// other prefixes, or of names that the cluster has from elsewhere. But a cluster goes on from its own
 /// `aside-N` whatever it has published since, unless it has also loaded or saved other names.
-pub(super) fn visit_for(
-    employer: &Worker,
+pub(crate) fn visit_for(
     picked: &Found,
     is_aside: bool,
     others: &Family,
-    directory: &Path,
-) -> Result<Vec<(Mark, u64)>> {
+    before: Memory,
+    published: impl Iterator<Item = String>,
+) -> Marks {
     let Lineage { prefix, history, .. } = &picked.lineage;
-    let Lineage { cluster, directory, history: mut kept, .. } =
-        Memory::recall(employer, others, directory, "")?.lineage;
+    let Lineage { cluster, directory, history: mut kept, .. } = before.lineage;
     let common = FxHashSet::from_iter(history.names_in_common(&kept));
     let goes_on = is_aside
         && picked.lineage.cluster == cluster
         && kept.names_under(prefix).all(|it| common.contains(&it));
     kept.names.retain(|it| !history.names.contains(it));
-    let published = employer.meanings("", Duration::ZERO, UNTIL_CLOSED)?.into_iter();
-    kept.names.extend(published.map(|it| it.0).filter(|it| !picked.has(it)));
+    kept.names.extend(published.filter(|it| !picked.has(it)));
     kept.names = kept.names_under(prefix).collect();
 
     let is_another_state = |other: &&Found| {
@@ -194,7 +185,7 @@ pub(super) fn visit_for(
         sighting(it, if is_within { &directory } else { &part })
     });
     let unread = seen_unread(others, &part).filter(|_| goes_on || kept.names.is_empty());
-    Ok(read.chain(unread).map(|it| (it, 0)).collect())
+    read.chain(unread).map(|it| (it, 0)).collect()
 }
 
 /// Stands for the directory in a sighting that counts only for saves of this prefix.
@@ -202,32 +193,21 @@ fn part_of(directory: &str, prefix: &str) -> String {
     format!("{directory}{prefix}")
 }
 
-/// Comes before the save is written in this folder, so that no whole save is unknown to its cluster.
-pub(super) fn remember_save(
-    employer: &Worker,
-    lineage: &Lineage,
-    saved: Mark,
-    folder: &Path,
-) -> Result<()> {
-    let marks = of_save(lineage, folder, &lineage.directory).chain([(saved, lineage.time_us)]);
-    remember(employer, &lineage.history, marks.collect())
+/// What the cluster knows once it has loaded these, beside their history.
+pub(crate) fn of_load(loaded: &Selection, directory: &str) -> Marks {
+    loaded.parts.iter().flat_map(|(it, _)| of_save(&it.lineage, it.folder, directory)).collect()
 }
 
-/// Comes once the names are published.
-pub(super) fn remember_load(employer: &Worker, loaded: &Selection, directory: &Path) -> Result<()> {
-    let directory = fingerprint_of(directory);
-    let marks = loaded.parts.iter().flat_map(|(it, _)| of_save(&it.lineage, &it.path, &directory));
-    remember(employer, &loaded.history, marks.collect())
-}
-
-fn of_save(lineage: &Lineage, folder: &Path, directory: &str) -> impl Iterator<Item = (Mark, u64)> {
+/// The same for one save, which it has loaded or made.
+pub(crate) fn of_save(lineage: &Lineage, folder: Option<Folder>, directory: &str) -> Marks {
     let source = |it: &str| Fact::Source { cluster: lineage.cluster.clone(), directory: it.into() };
     let sources = [directory, &lineage.directory].map(source).map(Mark::History);
-    let had = ["", &lineage.prefix].map(|it| Mark::had(folder, it));
-    had.into_iter().flatten().chain(sources).map(|it| (it, 0))
+    let had = folder.into_iter().flat_map(|it| [it.had(""), it.had(&lineage.prefix)]);
+    had.chain(sources).map(|it| (it, 0)).collect()
 }
 
-fn remember(employer: &Worker, history: &History, others: Vec<(Mark, u64)>) -> Result<()> {
+/// In the order in which they must be set.
+pub(crate) fn of_history(history: &History) -> impl Iterator<Item = (Mark, u64)> {
     // Ancestors are last, since only they give a right to remove anything.
     let mut facts = Vec::from_iter(history.names.iter().map(|it| (Fact::Name(it.clone()), 0)));
     for (cluster, prefix, time_us) in history.passed_over.iter() {
@@ -236,12 +216,7 @@ fn remember(employer: &Worker, history: &History, others: Vec<(Mark, u64)>) -> R
     for (cluster, prefix, time_us) in history.ancestors.iter() {
         facts.push((Fact::Ancestor { cluster: cluster.into(), prefix: prefix.into() }, time_us));
     }
-    let known = marks::recall(employer, &[Mark::Began])?;
-    let mut marks = vec![(Mark::Began, known.get(&Mark::Began).copied().unwrap_or_else(now_us))];
-    marks.extend(facts.into_iter().map(|(fact, number)| (Mark::History(fact), number)));
-    marks.extend(others);
-    marks.retain(|(mark, number)| known.get(mark) < Some(number));
-    marks::remember(employer, &marks)
+    facts.into_iter().map(|(fact, number)| (Mark::History(fact), number))
 }
 
 fn seen(save: &Found, directory: &str) -> Mark {
@@ -258,9 +233,5 @@ fn seen_unread(family: &Family, directory: &str) -> impl Iterator<Item = Mark> {
     family
         .unreadable
         .iter()
-        .map(move |it| Mark::SeenUnread { directory: directory.into(), number: it.0 })
-}
-
-pub(super) fn now_us() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+        .map(move |it| Mark::SeenUnread { directory: directory.into(), number: it.number })
 }

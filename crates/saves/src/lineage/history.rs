@@ -18,7 +18,7 @@ const ANY: char = '*';
 
 /// For each cluster and prefix, a time. It stands for what that cluster saved under the prefix until then.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Times(BTreeMap<String, BTreeMap<String, u64>>);
+pub(crate) struct Times(BTreeMap<String, BTreeMap<String, u64>>);
 
 impl Times {
     pub fn raise(&mut self, cluster: &str, prefix: &str, time_us: u64) {
@@ -52,12 +52,12 @@ impl Times {
 }
 
 /// The prefix of the names that are under both, if there can be any.
-pub(super) fn narrower<'a>(one: &'a str, other: &'a str) -> Option<&'a str> {
+pub(crate) fn narrower<'a>(one: &'a str, other: &'a str) -> Option<&'a str> {
     if one.starts_with(other) { Some(one) } else { other.starts_with(one).then_some(other) }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct History {
+pub(crate) struct History {
     /// A save is among its own.
     pub ancestors: Times,
     /// It takes their place in a load, but never had their names.

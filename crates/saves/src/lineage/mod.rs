@@ -1,25 +1,37 @@
-//! How two saves are related. `docs/internals/save-format.md` has the rules.
+//! How saves are related: which a load takes, and which a new one replaces. `docs/internals/save-format.md` has
+//! the rules.
+//!
+//! Nothing in this folder touches a disk, the log or a clock. [`crate::records`] brings it what those have.
+//!
+//! | module | is about |
+//! | --- | --- |
+//! | this one | two saves |
+//! | `history` | what one save, or one cluster, comes from |
+//! | `family`, `doubt` | all the saves of a directory |
+//! | `memory`, `mark` | what a cluster has seen of them |
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-};
+pub(crate) mod doubt;
+mod family;
+mod history;
+mod mark;
+pub(crate) mod memory;
 
-use moorings_client::{Error, Result};
+use std::{collections::BTreeSet, path::PathBuf};
+
+use moorings_client::Error;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    files,
-    history::{History, narrower},
-    manifest::{self, AnyLineage, Manifest},
-    marks::{fingerprint, fingerprint_of},
-    memory::now_us,
-    random_id,
+use self::history::{History, narrower};
+pub(crate) use self::{
+    family::{Family, Selection, Succession, Unreadable},
+    mark::{Folder, Mark, fingerprint},
+    memory::Memory,
 };
+use crate::manifest::{AnyLineage, Manifest};
 
 /// Where a save comes from. It is part of the stored format, as [`History`] is.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Lineage {
+pub(crate) struct Lineage {
     /// The one that made it.
     pub cluster: String,
     /// Since 1970, and later than that of the cluster's save before, unless no name has changed.
@@ -32,7 +44,7 @@ pub(super) struct Lineage {
     pub directory: String,
     /// The numbers of the saves there of which a load then needed nothing.
     pub unneeded: BTreeSet<u64>,
-    /// The cluster and time of each save there that it leaves [in doubt](super::doubt). Early ones have no list.
+    /// The cluster and time of each save there that it leaves [in doubt](doubt). Early ones have no list.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubted: Option<BTreeSet<(String, u64)>>,
     #[serde(flatten)]
@@ -41,8 +53,11 @@ pub(super) struct Lineage {
 
 impl Lineage {
     /// That of a save which descends from nothing, and which no cluster remembers.
-    pub fn of_first_save<'a>(directory: &Path, names: impl Iterator<Item = &'a str>) -> Self {
-        let (cluster, time_us, directory) = (random_id(), now_us(), fingerprint_of(directory));
+    pub fn of_first_save<'a>(
+        (cluster, time_us): (String, u64),
+        directory: String,
+        names: impl Iterator<Item = &'a str>,
+    ) -> Self {
         let mut history = History { names: names.map(Into::into).collect(), ..History::default() };
         history.ancestors.raise(&cluster, "", time_us);
         history.shorten(|_| true);
@@ -86,9 +101,10 @@ impl Lineage {
 }
 
 /// One save, as it is on the disk.
-pub(super) struct Found {
+pub(crate) struct Found {
     pub number: u64,
     pub path: PathBuf,
+    pub folder: Option<Folder>,
     /// Only its outline, if there is `damage`.
     pub manifest: Manifest,
     pub damage: Option<Error>,
@@ -97,19 +113,6 @@ pub(super) struct Found {
 }
 
 impl Found {
-    pub fn read(number: u64, path: &Path) -> Result<Self> {
-        let read = |file| -> Result<_> {
-            let bytes = files::read(path, file)?;
-            let manifest = Manifest::from_bytes(&bytes, path)?;
-            Ok((lineage_of(&manifest, &bytes), manifest))
-        };
-        let ((lineage, manifest), damage) = match read(manifest::FILE) {
-            Ok(whole) => (whole, None),
-            Err(why) => (read(manifest::OUTLINE_FILE).map_err(|_| why.clone())?, Some(why)),
-        };
-        Ok(Self { number, path: path.into(), manifest, damage, lineage })
-    }
-
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.manifest.names.iter().map(|it| &*it.name)
     }
@@ -160,7 +163,7 @@ impl Found {
 }
 
 /// A save of an old version counts as the only one of a cluster of its own.
-fn lineage_of(manifest: &Manifest, bytes: &[u8]) -> Lineage {
+pub(crate) fn lineage_of(manifest: &Manifest, bytes: &[u8]) -> Lineage {
     let mut lineage = Lineage::default();
     match &manifest.lineage {
         Some(AnyLineage::Version3(stated)) => return stated.clone(),

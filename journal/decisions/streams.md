@@ -12,6 +12,8 @@ Its reader never heard that the model had died. With `send` as a queue, slow rea
 
 Teams and saves had been built outside the simulated core, and most of the bugs since were in them. So every decision about a stream is in the log's table.
 
+Later pages have [streams in saves](streams-in-saves.md), and [the queue's rate](the-queues-rate.md) with the simulator's runs.
+
 ## Decisions
 
 | question | chosen | the other way, and why not |

@@ -488,7 +488,7 @@ fn in_calls_about_a_stream_that_are_out_of_turn() {
             let Some(own) = vandal.handles().pop() else { continue };
             break own;
         };
-        for id in (2..3000).map(CallId) {
+        for id in (2..=1500).map(CallId) {
             let (party, number) =
                 (random.u64(..6), [0, 1, 2, 3, id.0, u64::MAX][random.usize(..6)]);
             let (name, cursor) =

@@ -22,6 +22,7 @@ So `save`, `salvage` and the fingerprint that says whether a job has changed any
 | A name that is a stream on one side and an object on the other | The load is refused. | Replacing it. Every other call of the wrong kind is refused, and this one would end items. |
 | A salvage of a stream with one lost value | The stream is left out, and said to be. | Leaving out the item. Its cursors' states would then count wrongly in silence. |
 | A stream that only plots have open | It is in no save. | It has nothing to save. |
+| A very long stream | `keep` is at most 100,000. A job loaded 120,000 items in 13 s on four busy cores, and saved them in 9. | No limit. At about 22 bytes each, 750,000 would not fit in a packet of the log, so that checkpoint could never be loaded. |
 | Short objects, which were in the log itself | They come back as values. | A second path in the load, to save one put for each. |
 
 ## Checks

@@ -232,6 +232,7 @@ def test_calls_of_the_wrong_kind_and_bad_arguments_are_refused(a):
         (lambda: a.writer("s", when_full="drop"), 'when_full="wait"'),
         (lambda: a.writer("s", when_full="block"), "when_full must be"),
         (lambda: a.writer("s", keep=0), "keep must be"),
+        (lambda: a.writer("s", keep=100_001), "keep must be at most"),
         (lambda: a.writer("new"), "no cursor"),
         (lambda: a.reader("s", hold=-1), "hold must be"),
         (lambda: a.reader("s", cursor=""), "can't name a cursor"),

@@ -26,6 +26,9 @@ use crate::{
     turn::{Turn, Turns, lock},
 };
 
+/// A load gives back all of a stream's items in one entry of the log, which must fit in a packet.
+const MAX_KEEP: u32 = 100_000;
+
 const EARLIER: &str = "an earlier append";
 
 /// Dropping it counts as its death, unless it has been closed.
@@ -85,6 +88,11 @@ impl Writer {
     pub fn open(worker: &Worker, name: &str, terms: &Terms, wait: Wait) -> Result<Self> {
         if terms.keep == 0 {
             return Err(refused("a stream must keep at least one item; give keep=1 or more"));
+        }
+        if terms.keep > MAX_KEEP {
+            return Err(refused(format!(
+                "keep must be at most {MAX_KEEP}, since every host lists every item; put more in each item"
+            )));
         }
         if terms.cursors.len() > MAX_CURSORS {
             return Err(refused(too_many_cursors(name)));

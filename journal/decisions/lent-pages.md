@@ -34,7 +34,10 @@ It had [lost three times](one-sum.md#lending-pages-lost-a-third-time), for gaini
 Two traps shaped it.
 
 - **The kernel can't punch part of a huge page that a socket has.** It zeroes that part and keeps the page, which the next value would then get. So only huge pages that lie wholly inside the value are lent, and its ends are copied. Values of up to 4 MiB are not lent at all.
-- **A receipt does not cover a needless retransmission,** which may still be in the source's own queue. So it counts only if nothing was sent again since just before the reply's last piece. A lossy network then costs cold pages, and nothing else.
+- **A receipt does not cover a needless retransmission,** which may still be in the source's own queue. So it counts only if nothing was sent again since just before the reply's last piece.
+  We took that for rare, and it is not. On four overloaded cores under `strace`, 125 of 462 replies had a segment sent again, probably as a probe for a late acknowledgement, so most values lost their pages.
+  Now a connection whose receipt was spoilt copies from then on, which bounds the cost to one value. Loopback is exempt, since no packet leaves the machine. **So between busy real hosts lending may gain less than below;** we timed none.
+  A further frame after the receipt, once acknowledged, would prove the queue empty anywhere. It was not built.
 
 The safe way is the default: to drop a loan punches, and only ending it does not. The test holds a puller's stream, frees the value, fills its addresses with another, and records what comes.
 With the punch left out, it found the other value's bytes in the recording. No test makes a retransmission wait in a queue.

@@ -147,6 +147,8 @@ pub struct Channel {
     early: VecDeque<u8>,
     /// Something more is sure to be sent, so a short piece may wait for that.
     pub is_corked: bool,
+    /// Until a [receipt](crate::lending) has been spoilt.
+    pub lends: bool,
     /// What has arrived of the next frame.
     frame: [u8; FRAME_BYTES],
     frame_len: usize,
@@ -168,6 +170,7 @@ impl Channel {
             reads_ahead: false,
             early: VecDeque::new(),
             is_corked: false,
+            lends: true,
             frame: [0; FRAME_BYTES],
             frame_len: 0,
             piece_len: 0,
@@ -238,6 +241,11 @@ impl Channel {
             not_ended(within(STALL_LIMIT, sending).await?)?;
         }
         Ok(())
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        let peer = self.socket.fd().and_then(|socket| SockRef::from(&socket).peer_addr());
+        peer.is_ok_and(|peer| peer.as_socket().is_some_and(|it| it.ip().is_loopback()))
     }
 
     pub fn segments_resent(&self) -> Option<u32> {

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a reply's loan is ended only once no packet that refers to its pages can be left anywhere. The
 //! puller's receipt says that of the sockets. A packet that was sent again for nothing could still be in this
-//! host's queue for the network, unless a later one has arrived. Any other loan is dropped, and the store then
-//! never reuses those pages.
+//! host's queue for the network, unless a later one has arrived. On loopback only the puller's kernel gets such
+//! a packet, and throws it away. Any other loan is dropped, and the store then never reuses those pages.
 
 use std::{io, ops::Range};
 
@@ -43,7 +43,10 @@ impl Lending {
     pub async fn await_receipt(self, channel: &mut Channel) -> io::Result<()> {
         let Some(loan) = self.loan else { return Ok(()) };
         let Receipt = within(STALL_LIMIT, channel.receive()).await?;
-        if self.segments_resent.is_some() && self.segments_resent == channel.segments_resent() {
+        let now = channel.segments_resent();
+        // A busy puller often makes TCP send its last segment twice, and fresh pages cost more than a copy.
+        channel.lends = (now.is_some() && now == self.segments_resent) || channel.is_loopback();
+        if channel.lends {
             loan.end();
         }
         Ok(())

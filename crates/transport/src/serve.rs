@@ -225,7 +225,9 @@ async fn send_part(
             lending.note_last_send(channel);
         }
         match piece.cover {
-            Cover::Summed(sum) if lane == Lane::Long && so_far.can_lend(start..end) => {
+            Cover::Summed(sum)
+                if lane == Lane::Long && channel.lends && so_far.can_lend(start..end) =>
+            {
                 channel.queue(&Next::Piece(Piece { cover: Cover::Lent(sum), ..piece }));
                 lending.send(channel, &so_far, start..end).await?;
             }

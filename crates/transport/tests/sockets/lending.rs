@@ -53,7 +53,7 @@ fn pages_that_a_paused_puller_has_yet_to_read_never_carry_another_value() {
 #[test_fork::test]
 fn pages_stay_warm_after_a_receipt() {
     let (puller, source) = (Host::new(1), Host::new(2));
-    // A segment that is sent twice spoils a receipt, and a busy machine makes that happen now and then.
+    // On a busy machine a stripe may be asked for twice, and the reply that loses gets no receipt.
     let stays_warm = |serial| {
         let (id, bytes) = value(serial, LEN);
         source.publish(id, &bytes);

@@ -36,6 +36,8 @@ Making a ticket must wait for a second copy, so its repair should have the link.
 | The newcomer tells them, they stop their pulls once, and each queue rests for 10 s. | 119 s |
 | **The same, with one rest for the whole host.** | 111 s |
 
+On real nodes, in that bug's scene, one `dumps` returned 10 s after the loss, and every group was whole after 61 s. That was run once, and not without the rule.
+
 We took the 119 s for a word that had lapsed. It was the dead host's expulsion, which changes each pull's sources, and so made a new queue that had not rested. The simulator also starts its pulls again then, which is 7 s of the 111.
 
 To stop the others altogether would be 8 s quicker. But an awaited repair may crawl for a reason of its own, and they are last copies too. This way their link being idle costs them 10 s, and then at most eight times their time, and only until the awaited one ends.

@@ -251,10 +251,6 @@ impl Worker {
             _ => None,
         };
         copy_in(&mut room, value.parts, wait, Some((&tell, sum_of)))?;
-        // A child that was forked meanwhile must not speak for its parent.
-        if !session.is_inherited() {
-            session.shared.end_copy(pin, is_array);
-        }
         Ok((Place::Store { _room: room }, saving))
     }
 

@@ -79,7 +79,7 @@ impl Daemon {
             transport.clone(),
         )?;
         let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
-        let transfers = Transfers::new(&transport, &poller, inbox.clone(), doorbell.share())?;
+        let transfers = Transfers::new(&transport, &poller, inbox.clone())?;
         let dispatcher = Dispatcher::new(
             &config,
             host,

@@ -6,10 +6,7 @@
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    sync::{
-        Arc,
-        atomic::Ordering::{Relaxed, SeqCst},
-    },
+    sync::atomic::Ordering::{Relaxed, SeqCst},
 };
 
 use rustix::{
@@ -50,7 +47,7 @@ unsafe impl Shareable for Sleep {}
 /// To sleep without missing anything: [`arm`](Self::arm), ask every session whether it
 /// [`has_work`](crate::NodeSession::has_work), sleep only if none has, and [`disarm`](Self::disarm).
 pub struct Doorbell {
-    event: Arc<OwnedFd>,
+    event: OwnedFd,
     sleep: Shared<Sleep>,
     sleep_file: OwnedFd,
 }
@@ -59,17 +56,12 @@ impl Doorbell {
     pub fn new() -> io::Result<Self> {
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let (sleep, sleep_file) = Shared::create("moorings-doorbell")?;
-        Ok(Self { event: event.into(), sleep, sleep_file })
+        Ok(Self { event, sleep, sleep_file })
     }
 
     /// What a worker needs to make a [`Bellpull`].
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
         [self.event.as_fd(), self.sleep_file.as_fd()]
-    }
-
-    /// For another thread to listen too. It must be told of edges, and never read.
-    pub fn share(&self) -> Arc<OwnedFd> {
-        self.event.clone()
     }
 
     pub fn arm(&self, wake: Wake) {
@@ -123,15 +115,11 @@ impl Bellpull {
         let sleep = self.sleep.state.load(Relaxed);
         let least = if urgent { Wake::Urgent } else { Wake::Anything };
         if sleep & WAKE_BITS >= least as u32 && self.last_rung.swap(sleep, Relaxed) != sleep {
-            self.ring_anyway();
-        }
-    }
-
-    pub(crate) fn ring_anyway(&self) {
-        // The program may have closed it. If another doorbell has the number, that wakes for nothing.
-        let event = self.event.unchecked_fd();
-        if is_branded(event) {
-            let _ = rustix::io::write(event, &1u64.to_ne_bytes());
+            // The program may have closed it. If another doorbell has the number, that wakes for nothing.
+            let event = self.event.unchecked_fd();
+            if is_branded(event) {
+                let _ = rustix::io::write(event, &1u64.to_ne_bytes());
+            }
         }
     }
 }

@@ -8,7 +8,6 @@ mod arena;
 mod arena_lock;
 mod awake;
 mod connection;
-mod copy_end;
 mod descriptors;
 mod doorbell;
 pub mod fork;

@@ -13,7 +13,6 @@ use std::{
 
 use crate::{
     Bellpull, Corrupt, RING_BYTES, Shelf, Signal, Wake, boottime, boottime_offset_ns,
-    copy_end::CopyEnd,
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
     ring::Ring,
@@ -92,7 +91,6 @@ struct Layout {
     requests: Ring,
     to_worker: [Ring; 2],
     shelf: Shelf,
-    copy_end: CopyEnd,
     pins_taken: PinsTaken,
 }
 
@@ -304,13 +302,6 @@ impl NodeSession {
         &self.shared.shelf
     }
 
-    /// Gives a look that any thread can take. If the worker has [ended its copy](WorkerSession::end_copy) into
-    /// that pin, it says whether the bytes are allowed in the clear. If not, the doorbell will ring at the end.
-    pub fn watch_copy(&self, pin: u64) -> impl Fn() -> Option<bool> + Send + use<> {
-        let shared = self.shared.clone();
-        move || shared.copy_end.look(pin)
-    }
-
     /// If this is read after [`expel`](Self::expel), the worker will never take a later pin there.
     pub fn last_taken_in_slot_of(&self, pin: u64) -> u64 {
         self.shared.pins_taken.last_in_slot_of(pin)
@@ -336,13 +327,6 @@ impl WorkerSession {
     /// Whether a spin would take nothing from anybody, as of the node's last count.
     pub fn has_idle_cores(&self) -> bool {
         self.bell.has_idle_cores()
-    }
-
-    /// It will write to this pin no more.
-    pub fn end_copy(&self, pin: u64, is_allowed_in_clear: bool) {
-        if self.shared.copy_end.announce(pin, is_allowed_in_clear) {
-            self.bell.ring_anyway();
-        }
     }
 
     pub fn open(file: BorrowedFd, bell: Bellpull) -> io::Result<WorkerEnds> {

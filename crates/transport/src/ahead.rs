@@ -11,13 +11,11 @@ use moorings_shm::store::Prefix;
 use moorings_types::ValueId;
 use tokio::sync::{oneshot, watch};
 
-use crate::Writer;
-
 /// Two of the longest short values.
 const MOST_AT_STAKE: u64 = 8 << 20;
 const OFFERED_PER_WASTED: u64 = 64;
 
-pub type Guess = (ValueId, watch::Receiver<Prefix>, Option<Writer>);
+pub type Guess = (ValueId, watch::Receiver<Prefix>);
 
 #[derive(Default)]
 pub struct Ahead {
@@ -37,12 +35,12 @@ impl Ahead {
     }
 
     /// Uses the connection that was used last, as the peer will. Returns whether the value goes.
-    pub fn offer(&mut self, guess: Guess) -> bool {
-        let len = guess.1.borrow().whole_len();
+    pub fn offer(&mut self, value: ValueId, here: watch::Receiver<Prefix>) -> bool {
+        let len = here.borrow().whole_len();
         self.at_stake = self.at_stake.saturating_sub(len / OFFERED_PER_WASTED);
         self.awaiting_requests.retain(|other| !other.is_closed());
         let latest = self.awaiting_requests.pop_if(|_| self.at_stake + len <= MOST_AT_STAKE);
-        let is_sent = latest.is_some_and(|connection| connection.send(guess).is_ok());
+        let is_sent = latest.is_some_and(|connection| connection.send((value, here)).is_ok());
         self.at_stake += if is_sent { len } else { 0 };
         is_sent
     }

@@ -42,7 +42,6 @@ mod spilled;
 #[cfg(test)]
 mod tests;
 mod wire;
-mod writer;
 
 use std::{
     collections::HashMap,
@@ -75,7 +74,6 @@ pub use crate::{
     pull::{Pull, PullId},
     question::Answerer,
     salvage::OpenStore,
-    writer::Writer,
 };
 use crate::{
     crew::Crew,
@@ -383,22 +381,10 @@ impl Transport {
     /// bytes wait in the connection, and are thrown away if the next pull is of anything else.
     /// Returns whether it has begun, which it does not while too many such bytes are thrown away.
     pub fn send_ahead(&self, value: ValueId, to: NodeId) -> bool {
-        self.send_ahead_as_written(value, to, None)
-    }
-
-    /// The same for a value that may still be growing.
-    pub fn send_ahead_as_written(
-        &self,
-        value: ValueId,
-        to: NodeId,
-        writer: Option<Writer>,
-    ) -> bool {
         let is_short = |len| len > 0 && Lane::for_len(len) == Lane::Short;
         let here = lock(&self.shared.published).get(&value).and_then(|it| it.watch(0));
         (here.filter(|here| is_short(here.borrow().whole_len())).zip(self.shared.membership()))
-            .is_some_and(|(here, membership)| {
-                lock(&membership.pool(to).ahead).offer((value, here, writer))
-            })
+            .is_some_and(|(here, membership)| lock(&membership.pool(to).ahead).offer(value, here))
     }
 
     /// Fills `into` with the bytes of `value` from `offset` on, from whichever source delivers,

@@ -18,7 +18,7 @@ use crate::{
     channel::{Channel, Cover, MOST_PIECE_BYTES},
     lending::Lending,
     line::{self, Turn},
-    lock, on_loop,
+    lock,
     pace::{Role, Stopwatch, trial, walls},
     peers::Lane,
     slab,
@@ -48,22 +48,18 @@ enum Feed {
 pub async fn send_ahead(
     shared: &Shared,
     channel: &mut Channel,
-    (value, here, writer): Guess,
+    (value, here): Guess,
 ) -> io::Result<()> {
     let len = here.borrow().whole_len();
-    let (reply, part) = (Reply::Ahead(value, len), (0..len as usize, Lane::Short));
-    let follow = async {
-        if let Some(writer) = writer.filter(|_| !on_loop::is_current()) {
-            // With no descriptor to spare, the news still comes through the loop.
-            _ = writer.follow().await;
-        }
-        std::future::pending().await
-    };
-    tokio::select! {
-        biased;
-        never = follow => never,
-        sent = send_reply(shared, channel, &reply, here, part, None) => sent,
-    }
+    send_reply(
+        shared,
+        channel,
+        &Reply::Ahead(value, len),
+        here,
+        (0..len as usize, Lane::Short),
+        None,
+    )
+    .await
 }
 
 /// Queues the whole answer to a bundle's request for a tiny value, and says whether it was that. Being

@@ -43,7 +43,7 @@ impl Work {
     fn len(&self) -> u64 {
         match self {
             Self::Asked(request) => request.len,
-            Self::Guessed((_, here, _)) => here.borrow().whole_len(),
+            Self::Guessed((_, here)) => here.borrow().whole_len(),
         }
     }
 }
@@ -132,8 +132,8 @@ impl Server {
                 serve::answer(shared, channel, (*puller, *lane), request, &pool.closed).await?;
                 channel.is_corked = false;
             }
-            Work::Guessed(guess @ (value, ..)) => {
-                serve::send_ahead(shared, channel, guess).await?;
+            Work::Guessed((value, here)) => {
+                serve::send_ahead(shared, channel, (value, here)).await?;
                 drop(job);
                 let request: Request = channel.receive().await?;
                 if !request.is_for_all_of(value, len) {

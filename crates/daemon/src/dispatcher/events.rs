@@ -97,9 +97,7 @@ impl Dispatcher {
                     {
                         self.host.send_ahead(follower, value, blob.as_slice());
                     } else {
-                        let look = blob.as_ref().and_then(|it| self.workers.look_out(worker, it));
-                        let writer = look.map(|look| self.transfers.writer(look));
-                        self.transport.send_ahead_as_written(value, follower, writer);
+                        self.transport.send_ahead(value, follower);
                     }
                 }
                 self.steering.on_attempt((worker, call), value, size, followers());

@@ -2,15 +2,10 @@
 //!
 //! Invariant: it comes after the turn's mail has left, and a loop that is busy with mail or calls is given none.
 
-use std::{
-    io,
-    os::fd::OwnedFd,
-    sync::{Arc, mpsc},
-    time::Duration,
-};
+use std::{io, sync::mpsc, time::Duration};
 
 use moorings_protocol::Time;
-use moorings_transport::{LoopTasks, Transport, Writer};
+use moorings_transport::{LoopTasks, Transport};
 
 use super::{Dispatcher, steps::Step};
 use crate::{
@@ -28,26 +23,16 @@ const BUSY_CALLS: usize = 16;
 
 pub struct Transfers {
     pub(super) tasks: LoopTasks,
-    bell: Arc<OwnedFd>,
     /// In this period, and in the last.
     steps: [u32; 2],
     period_end: Time,
 }
 
 impl Transfers {
-    pub fn new(
-        transport: &Transport,
-        poller: &Poller,
-        inbox: Inbox,
-        bell: Arc<OwnedFd>,
-    ) -> io::Result<Self> {
+    pub fn new(transport: &Transport, poller: &Poller, inbox: Inbox) -> io::Result<Self> {
         let tasks = transport.use_loop(move || inbox.wake())?;
         poller.watch(&tasks, Source::Transfers)?;
-        Ok(Self { tasks, bell, steps: [0; 2], period_end: Time::ZERO })
-    }
-
-    pub(super) fn writer(&self, look: Box<dyn Fn() -> bool + Send>) -> Writer {
-        Writer { bell: self.bell.clone(), look }
+        Ok(Self { tasks, steps: [0; 2], period_end: Time::ZERO })
     }
 
     #[inline]

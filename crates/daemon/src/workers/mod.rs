@@ -417,10 +417,6 @@ impl Workers {
         self.sessions.get(&worker)?.progress_with(blob)
     }
 
-    pub fn look_out(&self, worker: WorkerId, blob: &Blob) -> Option<Box<dyn Fn() -> bool + Send>> {
-        self.sessions.get(&worker)?.look_out(blob)
-    }
-
     pub fn unpin(&mut self, worker: WorkerId, pin: u64) {
         self.sessions.entry(worker).and_modify(|session| session.unpin(pin));
     }

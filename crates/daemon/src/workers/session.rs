@@ -296,9 +296,8 @@ impl Session {
             let end = bytes.end as usize;
             kept.add(end.saturating_sub(1) / PIECE_BYTES * PIECE_BYTES..end, sum);
         }
-        let writing = self.writing.entry(place_of(blob)).or_insert_with(|| Writing::new(blob, pin));
-        writing.note(blob, bytes.clone());
-        if writing.ends_with(blob, &bytes) {
+        self.writing.entry(place_of(blob)).or_insert_with(|| Writing::new(blob)).note(blob, bytes);
+        if blob.is_whole() {
             self.writing.remove(&place_of(blob));
         }
         Some(())
@@ -307,12 +306,6 @@ impl Session {
     /// Absent if the blob is whole.
     pub fn progress_with(&self, blob: &Blob) -> Option<Stripes> {
         self.writing.get(&place_of(blob)).map(Writing::watch)
-    }
-
-    /// See [`Writing::look_out`].
-    pub fn look_out(&self, blob: &Blob) -> Option<Box<dyn Fn() -> bool + Send>> {
-        let writing = self.writing.get(&place_of(blob))?;
-        writing.look_out(blob.clone(), self.shared.watch_copy(writing.pin))
     }
 
     pub fn has_work(&self, wake: Wake) -> bool {

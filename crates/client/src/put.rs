@@ -224,15 +224,9 @@ impl Worker {
     ) -> Result<(Place, Pending<'_>)> {
         let (session, len, site) = (self.session(), total_len(value.parts), value.site.into());
         let to = self.hosts_of(value.to);
-        let (mut room, saving) = if let Some(room) = self.take_ready_room(len)? {
-            let (pin, can_give_way) = (room.pin().id(), tried_for.is_some());
-            let call = Call::PutInReadyRoom { pin, len, site, to, can_give_way };
-            (room, session.start_as(put, || Ok(call))?)
-        } else {
-            let [allocating, saving] =
-                session.start_two(Call::AllocateAndPut { len, put, site, to, tried_for }, put)?;
-            (self.await_room(allocating.spin(len)?, len, wait)?, saving)
-        };
+        let [allocating, saving] =
+            session.start_two(Call::AllocateAndPut { len, put, site, to, tried_for }, put)?;
+        let mut room = self.await_room(allocating.spin(len)?, len, wait)?;
         let pin = room.pin().id();
         let is_long = len > stripes::LONGEST_UNCUT_BYTES as u64;
         let tell = |bytes: Range<u64>, sum| {
@@ -252,15 +246,6 @@ impl Worker {
         };
         copy_in(&mut room, value.parts, wait, Some((&tell, sum_of)))?;
         Ok((Place::Store { _room: room }, saving))
-    }
-
-    /// A busy node lays room on the shelf, which saves a round trip.
-    fn take_ready_room(&self, len: u64) -> Result<Option<Room>> {
-        let session = self.session();
-        let taken = session.shared.shelf().take_room(len);
-        taken
-            .map(|(id, [row, offset, _])| session.lend_room(Pin { id, row, offset, len }))
-            .transpose()
     }
 
     /// Begins the [`Call::Wrap`] of a long body.

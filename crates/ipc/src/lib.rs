@@ -266,9 +266,6 @@ pub enum Call {
         to: Vec<NodeId>,
         tried_for: Option<Duration>,
     },
-    /// The `Put` of an `AllocateAndPut`, in the first `len` bytes of room that the worker has taken from its shelf.
-    /// It gives back the rest.
-    PutInReadyRoom { pin: u64, len: u64, site: String, to: Vec<NodeId>, can_give_way: bool },
     /// An `Allocate` for a long body. A full store still has a little room for those. One that the
     /// store of the node `to` could never take is refused.
     AllocateBody { len: u64, to: NodeId },

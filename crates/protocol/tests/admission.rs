@@ -136,13 +136,3 @@ fn those_that_pass_add_at_most_an_eighth_to_its_wait_however_large_the_store_is(
         }
     }
 }
-
-#[test]
-fn room_is_given_ahead_only_while_half_of_the_store_is_free_and_nothing_has_been_refused() {
-    let mut admission = admission(Disk::Absent);
-    assert!(admission.room_ahead(CAPACITY / 2 + 1).is_none() && !admission.has_shortfall());
-    let _ready = admission.room_ahead(10).unwrap();
-    assert!(admission.has_plenty(0));
-    assert!(admission.room_for_put(put(0, CAPACITY, Time::ZERO), Time::ZERO).is_none());
-    assert!(!admission.has_plenty(0) && admission.room_ahead(10).is_none());
-}

@@ -24,8 +24,6 @@ pub type Shelved = (u64, [u64; 3]);
 pub struct Shelf {
     wishes: AtomicU64,
     places: [Place; PLACES],
-    /// Room for the worker's next put. Its key is its length.
-    room: Place,
 }
 
 #[cfg_attr(test, derive(Default))]
@@ -38,18 +36,6 @@ struct Place {
 }
 
 impl Place {
-    fn lay(&self, key: u64, (pin, words): Shelved) {
-        self.key.store(key, Relaxed);
-        self.words.iter().zip(words).for_each(|(cell, word)| cell.store(word, Relaxed));
-        self.pin.store(pin, Release);
-    }
-
-    fn take_if(&self, is_wanted: impl FnOnce(u64) -> bool) -> Option<Shelved> {
-        let pin = self.pin.load(Acquire);
-        let words = self.words.each_ref().map(|cell| cell.load(Relaxed));
-        (pin != 0 && is_wanted(self.key.load(Relaxed)) && self.remove(pin)).then_some((pin, words))
-    }
-
     fn remove(&self, pin: u64) -> bool {
         self.pin.compare_exchange(pin, 0, AcqRel, Acquire).is_ok()
     }
@@ -74,18 +60,11 @@ impl Shelf {
     }
 
     /// Whatever was last laid in its place must have been [taken back](Self::take_back) first.
-    pub fn lay(&self, key: u64, pin: Shelved) {
-        self.places[Self::place_of(key)].lay(key, pin);
-    }
-
-    /// The last room must have been taken, or taken back.
-    pub fn lay_room(&self, len: u64, pin: Shelved) {
-        self.room.lay(len, pin);
-    }
-
-    /// `false` if the worker came first.
-    pub fn take_room_back(&self, pin: u64) -> bool {
-        self.room.remove(pin)
+    pub fn lay(&self, key: u64, (pin, words): Shelved) {
+        let place = &self.places[Self::place_of(key)];
+        place.key.store(key, Relaxed);
+        place.words.iter().zip(words).for_each(|(cell, word)| cell.store(word, Relaxed));
+        place.pin.store(pin, Release);
     }
 
     /// `false` if the worker came first.
@@ -99,11 +78,9 @@ impl Shelf {
     pub fn take(&self, key: u64) -> Option<Shelved> {
         let wishes = self.wishes.load(Relaxed).saturating_add(WISHES_PER_LOOK);
         self.wishes.store(wishes.min(PLACES as u64), Relaxed);
-        self.places[Self::place_of(key)].take_if(|laid| laid == key)
-    }
-
-    /// It may be longer than was asked for.
-    pub fn take_room(&self, len: u64) -> Option<Shelved> {
-        self.room.take_if(|laid| laid >= len)
+        let place = &self.places[Self::place_of(key)];
+        let pin = place.pin.load(Acquire);
+        let words = place.words.each_ref().map(|cell| cell.load(Relaxed));
+        (pin != 0 && place.key.load(Relaxed) == key && place.remove(pin)).then_some((pin, words))
     }
 }

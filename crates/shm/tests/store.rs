@@ -380,20 +380,3 @@ fn pages_that_are_reused_in_steps_keep_their_bytes_and_all_go_back() {
     assert!(kept.drain(..).all(|(step, blob)| blob.as_slice().iter().all(|byte| *byte == step)));
     within(30, || resident(&store) <= 4 * MIB);
 }
-
-#[test]
-fn lent_room_gives_back_its_end_only_while_it_is_unused() {
-    let store = Store::new(8 * MIB).unwrap();
-    let mut room = store.allocate(2 * MIB, Room::Saved).unwrap().lend();
-    assert_eq!([0, 1, 2 * MIB + 1].map(|len| room.shorten(len)), [None; 3]);
-    let clone = room.clone();
-    assert_eq!(room.shorten(MIB), None);
-    drop(clone);
-    assert_eq!(room.shorten(MIB - 1), Some(()));
-    assert_eq!((room.len(), store.usage().used), (MIB - 1, MIB));
-    // SAFETY: nobody writes to it.
-    unsafe { room.note_written(1) };
-    assert_eq!(room.shorten(MIB / 2), None);
-    drop(room);
-    assert_eq!(store.usage().used, 0);
-}

@@ -370,19 +370,6 @@ fn in_a_call_that_has_the_id_of_a_put_that_waits_for_room() {
 }
 
 #[test]
-fn in_a_put_in_room_that_was_not_laid_out_for_it() {
-    let cluster = Cluster::start(1, &[("--no-backups", "")]);
-    let mut vandal = Vandal::attach(&cluster.address(0));
-    let (site, to) = Default::default();
-    let put = Call::PutInReadyRoom { pin: 1, len: 1, site, to, can_give_way: false };
-    vandal.ask(&[
-        Request::Call(CallId(1), Call::Allocate { len: MB as u64 }),
-        Request::Call(CallId(2), put),
-    ]);
-    assert_shut_out(vandal);
-}
-
-#[test]
 fn in_a_call_about_a_published_name() {
     let cluster = Cluster::start(2, &[]);
     let honest = cluster.worker(0, "honest");

@@ -200,8 +200,6 @@ impl Survey<'_> {
         let (census, usage) = (self.part.census(), self.copies.usage());
         let pinned: FxHashMap<_, _> =
             self.workers.pinned().map(|blob| (Arc::as_ptr(blob), blob.len())).collect();
-        // It goes back as soon as it is wanted, as warm pages do.
-        let ready_bytes = self.workers.ready_bytes();
         let counts = Counts {
             values: census.values as u64,
             stored_bytes: census.copy_bytes,
@@ -213,9 +211,9 @@ impl Survey<'_> {
             bookkeeping_messages: traffic.messages,
             bookkeeping_bytes: traffic.bytes,
             memory_bytes: usage.capacity,
-            used_bytes: usage.used.saturating_sub(ready_bytes),
-            pinned_bytes: pinned.values().sum::<u64>().saturating_sub(ready_bytes),
-            warm_bytes: usage.warm + ready_bytes,
+            used_bytes: usage.used,
+            pinned_bytes: pinned.values().sum(),
+            warm_bytes: usage.warm,
             spilled_bytes: self.copies.spills().map_or(0, Spills::spilled_bytes),
             damaged_copies: self.copies.spills().map_or(0, Spills::damaged_copies),
         };

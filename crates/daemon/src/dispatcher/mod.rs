@@ -210,7 +210,6 @@ impl Dispatcher {
             self.leave_at,
             self.stop_at,
             self.next_release(),
-            self.workers.ready_room.next_timer(),
             self.names.next_timer(&self.host),
         ];
         timers.into_iter().flatten().chain(self.dial_backs.next_at()).fold(chores, Time::min)
@@ -267,8 +266,6 @@ impl Dispatcher {
         self.step(Step::DialBack);
         self.answer_questions();
         self.tend_names();
-        let is_busy = self.transfers.is_busy(self.now);
-        self.call_handler().tend_ready_room(is_busy);
         self.make_room();
         if self.next_chores.min(self.workers.next_look()).max(self.after_chores.until) <= self.now {
             self.after_chores = Rest::after(|| self.do_chores());

@@ -40,7 +40,7 @@ impl Transfers {
         self.steps[0] += u32::from(matches!(step, Step::Frame(..) | Step::Request { .. }));
     }
 
-    pub(super) fn is_busy(&mut self, now: Time) -> bool {
+    fn is_busy(&mut self, now: Time) -> bool {
         if self.period_end <= now {
             let last = if now < self.period_end + PERIOD { self.steps[0] } else { 0 };
             (self.steps, self.period_end) = ([0, last], now + PERIOD);

@@ -57,12 +57,6 @@ impl CallHandler<'_> {
                 return Ok(());
             }
             Call::Put { pin, site, to } => return self.put_pinned(key, pin, &site, to, false),
-            Call::PutInReadyRoom { pin, len, site, to, can_give_way } => {
-                self.workers.use_ready_room(worker, pin, len)?;
-                self.workers.ready_room.note_put(len, self.now);
-                self.workers.note_written(worker, pin, 0..0, None)?;
-                return self.put_pinned(key, pin, &site, to, can_give_way);
-            }
             Call::Resave(handle) => return self.resave(key, handle, self.now),
             Call::Wrap { pin, to } => {
                 let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;

@@ -7,7 +7,6 @@ pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
 mod put_calls;
-pub mod ready_room;
 pub mod session;
 mod shelves;
 mod stream_calls;
@@ -39,7 +38,6 @@ use crate::{
     poller::{Poller, Source},
     workers::{
         inherited_pins::Heirs,
-        ready_room::{ReadyRoom, Then},
         session::{PinUse, Session, Staged},
         shelves::Shelves,
         waker::Waker,
@@ -84,7 +82,6 @@ pub struct Workers {
     mailbox_body_bytes: u64,
     sessions: FxHashMap<WorkerId, Session>,
     shelves: Shelves,
-    pub ready_room: ReadyRoom,
     silence: Silence<WorkerId>,
     next_look: Time,
     lease: Time,
@@ -113,7 +110,6 @@ impl Workers {
             mailbox_body_bytes: mailbox_body_bytes(memory_bytes),
             sessions: FxHashMap::default(),
             shelves: Shelves::default(),
-            ready_room: ReadyRoom::default(),
             silence: Silence::of_workers(settings),
             next_look: Time::ZERO,
             lease: Time::ZERO,
@@ -195,7 +191,6 @@ impl Workers {
     /// Returns whether it was a member.
     pub fn end_membership(&mut self, worker: WorkerId) -> bool {
         self.clear_shelf(worker);
-        self.member(worker).into_iter().for_each(|session| session.take_room_back(Then::Unused));
         self.member(worker).map(Session::end_membership).is_some()
     }
 
@@ -219,7 +214,6 @@ impl Workers {
     pub fn expel_all(&mut self) {
         self.lease = Time::ZERO;
         self.clear_shelves();
-        self.take_rooms_back(Then::Unused);
         for session in self.sessions.values_mut().filter(|session| session.is_member()) {
             session.shared.expel_unheard();
             session.end_membership();

@@ -77,7 +77,6 @@ impl CallHandler<'_> {
                 (len, UseOfRoom::LendAsDraft)
             }
             Call::AllocateAndPut { len, put, site, to, tried_for } => {
-                self.workers.ready_room.note_put(len, self.now);
                 since = since.saturating_sub(tried_for.unwrap_or_default().min(ROOM_WAIT));
                 let next = NextPut { id: put, site, to, can_give_way: tried_for.is_some() };
                 (len, UseOfRoom::LendAndPut(next))
@@ -239,7 +238,7 @@ impl CallHandler<'_> {
         )
     }
 
-    pub(super) fn puts(&mut self) -> (&mut PutCalls<UseOfRoom, Bytes>, Parts<'_, Space>) {
+    fn puts(&mut self) -> (&mut PutCalls<UseOfRoom, Bytes>, Parts<'_, Space>) {
         let (admission, progress) = (&mut self.copies.admission, &mut self.calls.progress);
         (&mut self.calls.puts, Parts { host: self.host, admission, progress, now: self.now })
     }

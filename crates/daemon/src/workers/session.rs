@@ -64,8 +64,6 @@ pub struct Session {
     pub shared: NodeSession,
     pins: FxHashMap<u64, (Pinned, PinUse)>,
     pin_table: PinTable,
-    /// What was last laid on its shelf as room, until it is used or unpinned. The worker may have taken it.
-    pub(super) ready_room: Option<Pin>,
     /// In place of the pins of the puts that it was making when it was expelled.
     fences: FxHashMap<u64, Fence>,
     /// How far the worker has got with the allocations that it is still writing.
@@ -127,7 +125,6 @@ impl Session {
             shared,
             pins: FxHashMap::default(),
             pin_table,
-            ready_room: None,
             fences: FxHashMap::default(),
             writing: FxHashMap::default(),
             requests: Some(frame::Reader::of_requests()),
@@ -226,17 +223,7 @@ impl Session {
         pin
     }
 
-    /// For the room that the worker has taken from its shelf.
-    pub(super) fn use_ready_room(&mut self, pin: u64, len: u64) -> Option<()> {
-        self.ready_room.take_if(|room| room.id == pin)?;
-        // One that had not really taken it could otherwise do so again.
-        self.shared.shelf().take_room_back(pin);
-        let blob = &mut self.pins.get_mut(&pin)?.0.blob;
-        Arc::get_mut(blob)?.shorten(len)
-    }
-
     pub fn unpin(&mut self, pin: u64) {
-        self.ready_room.take_if(|room| room.id == pin);
         match self.pins.remove(&pin) {
             Some((Pinned { blob, .. }, _)) => {
                 self.writing.remove(&place_of(&blob));

@@ -326,18 +326,6 @@ impl<A, B> PutCalls<A, B> {
 }
 
 impl<A, B> PutCalls<A, B> {
-    /// Room for this worker's next put, if that would get it at once.
-    pub fn room_ahead<S: Space>(
-        &self,
-        worker: WorkerId,
-        len: u64,
-        parts: &mut Parts<S>,
-    ) -> Option<S::Stretch> {
-        let must_wait =
-            self.first_in_line().is_some() || is_held_back(parts.host, worker, PutKind::Value);
-        (!must_wait).then(|| parts.admission.room_ahead(len))?
-    }
-
     fn find_room<S: Space>(&self, request: PutRequest, parts: &mut Parts<S>) -> Option<S::Stretch> {
         let Parts { host, admission, now, .. } = parts;
         if request.len > admission.space().budget().capacity()

@@ -209,21 +209,6 @@ impl Blob {
         unsafe { &*self.0.store.shared().file.pointer(self.0.offset, self.readable()) }
     }
 
-    /// Gives back the end of a lent stretch. `None` if it is shorter than that, would no longer have pages of its
-    /// own, or has been put to any use.
-    pub fn shorten(&mut self, len: u64) -> Option<()> {
-        let lease = Arc::get_mut(&mut self.0)?;
-        let is_unused = *lease.readable.get_mut() == 0
-            && lease.sums.get().is_none()
-            && lease.fence.get().is_none();
-        if !is_unused || lease.is_draft || len == 0 || len > lease.len {
-            return None;
-        }
-        lease.store.shared().shorten(lease.offset, lease.len, len)?;
-        lease.len = len;
-        Some(())
-    }
-
     /// Makes the first `len` bytes of a lent stretch readable.
     ///
     /// # Safety

@@ -236,17 +236,6 @@ impl Shared {
         self.on_pool_grown(state);
     }
 
-    fn shorten(&self, offset: u64, len: u64, to: u64) -> Option<()> {
-        let mut state = self.lock();
-        let [old, new] = [len, to].map(|len| state.space_map.own_pages(offset, len));
-        let rest = new?.end..old?.end;
-        if !rest.is_empty() {
-            state.space_map.release(rest.start, rest.end - rest.start);
-            self.on_pool_grown(state);
-        }
-        Some(())
-    }
-
     /// A draft's room that was never written must not pass for warm.
     fn release_draft(&self, offset: u64, len: u64) {
         // No promotion begins in pages that are in use.

@@ -164,21 +164,6 @@ impl<S: Space> Admission<S> {
         self.space.allocate(len, Room::Warm)
     }
 
-    /// For a put that has yet to be made, so only while room is plentiful and warm. A refusal is no shortfall, and
-    /// the driver takes the room back at the first that there is.
-    pub fn room_ahead(&mut self, len: u64) -> Option<S::Stretch> {
-        self.has_plenty(len).then(|| self.space.allocate(len, Room::Warm))?
-    }
-
-    /// Whether nothing waits for room, and half of the store would be free even without so much.
-    pub fn has_plenty(&self, without: u64) -> bool {
-        let budget = self.space.budget();
-        !self.has_line()
-            && !self.has_shortfall()
-            && !self.has_repairs()
-            && budget.used().saturating_add(without) <= budget.capacity() / 2
-    }
-
     /// For bytes that someone here is to read, and that need no place in line.
     pub fn room_to_read(&mut self, len: u64) -> Option<S::Stretch> {
         let limit = Room::FetchedBesides(self.space.reserved_with(0));

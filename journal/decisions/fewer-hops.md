@@ -113,6 +113,8 @@ Any handoff's p99 alone was 15 ms there, and half of f7ed91f's p99 is 17. **So n
 
 ## Not built
 
+[A later page](trips-of-a-put.md) measured the first three.
+
 | | what it could gain | why not |
 | --- | --- | --- |
 | Data threads with a lease from the loop | Three visits to loops become two to threads, about 1.5 ms of 12. | It needs a second place that answers puts, and rules for calling a lease in. We had time for one design, and built the one with no new rule. The trace now favours this one at full load. |

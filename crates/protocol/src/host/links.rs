@@ -1,7 +1,5 @@
 //! A host's links: frames in and out, and the turns in which bookkeeping goes on them.
 
-use std::{mem::take, time::Duration};
-
 use super::{Host, HostEvent, TURNS};
 use crate::{
     Event, Flaw, LinkError, Message, NodeId, Relay, ValueId,
@@ -12,9 +10,6 @@ use crate::{
         link::{Link, Place},
     },
 };
-
-/// By how much a peer's turn may be brought forward. It is about one turn of the usual window.
-const MOST_EARLY: Duration = Duration::from_millis(32);
 
 /// Every frame that is not a worker's parcel or value, bare acknowledgements included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -139,25 +134,7 @@ impl Host {
 
     /// The next peer that has new [`Self::unwritten`] bytes.
     pub fn poll_transmit(&mut self) -> Option<NodeId> {
-        let peer = *self.written_to.first()?;
-        self.take_turn_early(peer);
-        self.written_to.take(&peer)
-    }
-
-    /// Bookkeeping that is nearly due goes in a packet that is leaving anyway. It would otherwise
-    /// need one of its own, and wake the peer.
-    fn take_turn_early(&mut self, peer: NodeId) {
-        let is_next = peer.0 % TURNS == (self.turn + 1) % TURNS;
-        if is_next
-            && self.is_busy()
-            && self.next_turn <= self.now + MOST_EARLY
-            && !self.have_had_turn.contains(&peer)
-            && let Some(node) = &mut self.node
-        {
-            self.have_had_turn.push(peer);
-            node.flush(peer);
-            self.collect_node_events();
-        }
+        self.written_to.pop_first()
     }
 
     pub fn unwritten(&self, to: NodeId) -> &[u8] {
@@ -321,8 +298,7 @@ impl Host {
         let Some(node) = &mut self.node else { return };
         node.shrink_queues();
         let (turn, is_last) = (self.turn, self.turns_left == 0);
-        let early = take(&mut self.have_had_turn);
-        let has_turn = |peer: NodeId| peer.0 % TURNS == turn && (is_last || !early.contains(&peer));
+        let has_turn = |peer: NodeId| peer.0 % TURNS == turn;
         node.flush_where(has_turn);
         self.collect_node_events();
         // The last turn before a rest leaves no peer waiting.

@@ -102,8 +102,6 @@ pub struct Host {
     bookkeeping: Traffic,
     turn: u32,
     next_turn: Time,
-    /// The peers that have had the next turn already.
-    have_had_turn: Vec<NodeId>,
     /// Counts down from the last activity, so that an idle host takes no turns.
     turns_left: u32,
     /// When the budget of early flushes will be whole again.
@@ -148,7 +146,6 @@ impl Host {
             bookkeeping: Traffic::default(),
             turn: 0,
             next_turn: Time::ZERO,
-            have_had_turn: Vec::new(),
             turns_left: 0,
             budget_whole_at: Time::ZERO,
         }

@@ -81,3 +81,59 @@ In a trace of one exchange, two pullers shared one core and a third shared its s
 A plain put can't overlap its reader, who has no handle until it ends.
 
 **Faster sums without AVX-512** were looked for. Neither aws-lc 0.48 nor `polyval` 0.7 uses the 256-bit carry-less multiply, and we did not write our own.
+
+## Beside MPI
+
+`bench/compare/ratios.py` on four cores of a busy AMD machine, one build with and without all of the above, in turn. Medians in ms.
+
+| | 16 MB | 256 MB |
+| --- | --- | --- |
+| MPI over TCP | 6.2, 6.6, 8.3 | 114, 111, 104 |
+| before | 7.4, 9.7, 9.8 | 86, 109, 99 |
+| after | 7.2, 7.1, 8.8 | 84, 75, 103 |
+| after, over MPI | 1.07, where the target is 0.6 | 0.76, where it is 0.5 |
+
+**Both are missed.** Those cores are saturated, and MPI was not timed on the quiet ones.
+
+At other sizes, from each language to a Python reader and back, on the same four cores:
+
+| | 2.7 MB | 7.1 MB | 43 MB | 300 MB |
+| --- | --- | --- | --- | --- |
+| Python | 6.4, 4.1, 3.9 | 5.5, 5.6, 6.4 | 25, 22, 21 | 118, 115, 134 |
+| asyncio | 5.0, 4.8, 4.7 | 7.2, 5.9, 5.5 | 24, 26, 21 | 113, 114, 131 |
+| C | 3.1, 3.2, 3.5 | 6.0, 5.1, 5.2 | 22, 20, 19 | 107, 111, 112 |
+| Fortran | 3.9, 3.5, 2.8 | 6.8, 6.2, 5.5 | 20, 20, 23 | 112, 103, 119 |
+
+With `--encrypt-values` nothing is lent or summed early. There 23 MB took 13.0, 13.1, 12.3 ms before and 12.0, 12.2, 11.4 after, and 100 MB took 35, 37, 36 and 36, 37, 35.
+
+## Full stores, whose consumers are random
+
+The load kept three copies of what was alive within 75% of the stores, which left them 60 to 63% full. It now allows 90%, but for the room that a huge value needs, and they are 66 to 74% full. So its figures do not compare with earlier ones.
+
+On the quiet cores, for 16 s with one seed, one run each:
+
+| | CPU s for a GiB | longest 1 MB wait, ms | 1.85 GB, ms |
+| --- | --- | --- | --- |
+| before | 5.58 | 67 | 1,337 |
+| `fallocate` first, one `mprotect`, and no needless helper | 3.34 | 25 | 756 |
+| and lent pages, and sums in the copying threads, under `perf` | 3.09 | 18 | 630 |
+
+**The first row is no fair start.** It was the first run to touch that much of a new virtual machine's memory. So only the last step is a comparison, and **the target of about 2 is missed.**
+On four busy cores with four nodes of 1 GiB, all the changes together showed no gain: 5.09, 3.91, 3.72 and 5.14 before, and 4.16, 4.96, 4.36 and 5.52 after.
+That machine gives free memory back to its host, and making huge pages took 0.4 to 1.3 of its cores from run to run. All else took 2.5 cores before and 1.9 after, in one profile each.
+Those runs also still lost pages to spoilt receipts, which they led us to. They were not repeated.
+
+## A burst after a rest
+
+A store kept one huge page ready for short values, which a burst outruns. Once it has grown by 32 MiB in half a second, it now brings in up to 16 MiB at a time, in one call. That is what [the earlier trial](full-stores.md#what-lost) left to try.
+`burst` with 256 ranks on the quiet cores, with 11 s of rest before every other step. The p99 of each step in ms, in one run each:
+
+| | after a rest | the step after that | the stores' growth in a rested step, MB |
+| --- | --- | --- | --- |
+| one page ready | 125, 108, 112 | 86, 92, 95 | 560 |
+| more as it grows | 114, 95, 90 | 80, 79, 68 | 750 |
+
+So both are a seventh quicker, and the ratio is about 1.2 in either. That trial began at once and went up to 32 MiB. We then made it more sparing, since a steady store should keep no more than before, and did not time it again.
+The extra pages go back like any others, so promise 5 stands. A warm `burst` of 512 ranks took 1.8 times two transfers before this work, which does nothing for its small values.
+
+`counts` was not compared with and without. It has no value that is lent, and meets only the way in which huge pages are made.

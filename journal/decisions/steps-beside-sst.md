@@ -37,6 +37,22 @@ Each cell has two runs, in turn. The rates are of 15 steps, and vary by half.
   It is pinned only until as much has been read again. A call that reads many fields at once would do as well, but programs would have to be written for it.
   Whole values need room that parts do not, so they are limited to 256 MB a step and half a second. After a failure the reader goes by parts for 100 steps.
 
+## Where it stands
+
+These are of the code that was kept, on the same three cores at a load of 35, by `make compare-streams COMPARE="--workers 1 --nodes 3 --duration 3 --period 0.1 --warm-up 1"`.
+**The default of 16 ranks has not been run beside SST, and nothing here is from quiet cores.** With one reader, SST's rate may say little about its rate with many.
+
+| | 3 fields: ms blocked | over a copy | GB a second | 40 fields: ms blocked | over a copy | GB a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| SST | 3.0, 3.2, 3.6 | 1.04, 1.08, 1.26 | 0.50, 0.45, 0.41 | 4.8, 3.9, 4.3 | 1.32, 1.08, 1.29 | 0.46, 0.41, 0.45 |
+| Python | 2.9, 4.0, 4.3 | 1.08, 1.16, 1.29 | 1.30, 0.64, 0.55 | 4.1, 4.6, 3.8 | 1.08, 1.23, 1.10 | 1.85, 1.45, 1.18 |
+| asyncio | 2.4, 4.2, 3.2 | 1.22, 1.24, 1.10 | 2.27, 1.24, 1.31 | 2.1, 5.8, 4.9 | 1.35, 1.43, 1.59 | 2.77, 1.39, 1.39 |
+| C | 3.6, 4.1, 4.8 | 1.10, 1.28, 1.35 | 1.42, 0.81, 0.66 | 5.5, 5.4, 6.0 | 1.48, 2.07, 1.60 | 1.72, 1.35, 1.23 |
+| Fortran, two runs | 3.6, 3.9 | 1.00, 0.88 | 1.03, 0.52 | 5.6, 7.5 | 1.35, 1.47 | 1.20, 1.17 |
+
+Python and asyncio block about as long as SST. C and Fortran block longer, most of all with 40 fields, where they open the store's pages for each.
+The rate is over twice SST's with 40 fields, and only in some runs with 3.
+
 ## A reader among many ranks
 
 The layout has a tile for each rank and field, and was in every item. It is now a value of its own, which the gatherer puts when it changes. An item has its handle and its SHA-256, and a reader keeps the last eight that it has parsed.

@@ -186,7 +186,7 @@ Both showed in one more run of the fast tests, after a whole run had passed.
 One or two tests in a whole run had been failing, and seldom the same, so running a suspect again and again found nothing. Most of the causes above come down to a node that stands still for a moment.
 So we made that common. A script beside pytest found every node below it, and held its loop for 250 ms at random with `ptrace`, for about a tenth to a sixth of the time. `SIGSTOP` would not do, since `SIGCONT` also ends a test's own pauses.
 
-It ran over the 621 cases that ask where a value is or fill a store, and over about 1,250 other fast ones. These failed:
+It ran over the 621 cases that ask where a value is or fill a store, and over about 2,400 other fast ones. These failed:
 
 | tests | cause | now |
 | --- | --- | --- |

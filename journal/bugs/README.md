@@ -894,6 +894,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bugs 5011 to 5013: the default store counts memory that it can't have](5011-the-default-store-counts-memory-that-it-cannot-have.md)
 - [Bug 5014: a worker is charged for values that others hold](5014-a-worker-is-charged-for-values-that-others-hold.md)
 - [Bug 5015: shared huge pages bring freed memory back](5015-shared-huge-pages-bring-freed-memory-back.md)
+- [Bug 5021: a name's second address is never tried](5021-a-names-second-address-is-never-tried.md)
 - [5022: Hydra binds each node to one core](5022-hydra-binds-each-node-to-one-core.md)
 - [5023: a cleaner of /tmp takes a running cluster's files](5023-a-cleaner-takes-a-running-clusters-files.md)
 - [5024: `team.recv` uses a matched probe when mpi4py is told not to](5024-recv-always-uses-a-matched-probe.md)
@@ -930,7 +931,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [5334: `dumps` with no time fails after a send](5334-dumps-with-no-time-fails-after-a-send.md)
 - [Bug 5351: a team's put that fails between two tries is made again](5351-a-put-that-fails-between-two-tries.md)
 - [Bug 5352: moves start a slow put again, for ever](5352-moves-start-a-slow-put-again-for-ever.md)
-- [Bug 5353: a repair that a call waits for shares its links](5353-an-awaited-repair-shares-its-links.md) **Open.**
+- [Bug 5353: a repair that a call waits for shares its links](5353-an-awaited-repair-shares-its-links.md)
 - [Bug 5511: a signal while rank 0's values were pickled ended a team's writer](5511-a-signal-ends-a-teams-writer.md)
 - [Bug 5512: a `write` that timed out while it took another worker's handle could not be repeated](5512-a-timeout-ends-a-teams-writer.md)
 - [Bug 5513: a `write` with other values passed as a repeat](5513-other-values-pass-as-a-repeat.md)
@@ -949,3 +950,4 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 5611: short puts starve a huge one](5611-short-puts-starve-a-huge-one.md)
 - [Bug 5612: a container's total, less the host's pool](5612-a-containers-total-less-the-hosts-pool.md)
 - [Bug 5631: the review of progress kept a waiting node awake](5631-a-review-of-progress-keeps-a-node-awake.md)
+- [Bug 5771: a long put makes attempts beside one that is being pulled](5771-attempts-beside-one-that-is-pulled.md)

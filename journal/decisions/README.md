@@ -6,16 +6,19 @@
 
 - [A second full load, and timing every kind of handoff](second-load.md). One written without sight of the first, and timing every kind of handoff.
 - [Checking the promises from outside](checking.md). Judging the promises from what real workers saw.
+- [Largest first](largest-first.md). Repairing the largest groups first does not end bug 3981, and why; and a stricter test of moves.
 - [Measuring the load without flattering it](measuring.md). Making a load that does not flatter.
 - [Model checking the real code](model-checking.md). Every order of steps in small clusters, and what the bounds leave out.
 - [Overdrafts and moves](overdrafts-and-moves.md). A repair may go beyond `--memory`, and backups leave full hosts. It supersedes making way.
 - [Random walks through the model](random-walks.md). Longer histories through the same model, which found what the simulator could not.
 - [Releasing](releasing.md). A wheel with no container, nodes of different versions, and the site.
 - [Shuffles](shuffles.md). Random moves for a repair that is stuck, and the layouts that no rule can repair.
+- [Tests by subject](tests-by-subject.md). The Python tests went from 395 files in four folders to 117 in a folder for each subject, with the same tests.
 - [Tests that pass on any machine](any-machine.md). A test that compared a spin with a sleep, and what two cores leave out.
 - [The promises' last exceptions](exceptions.md). What \"final\" can mean, tickets that nobody got, and what no design can know.
 - [The ring and the store under loom](loom.md). The ring and the store in every order of their threads, and twelve bugs planted to test that.
 - [The simulator](simulation.md). A whole cluster from a seed, and its oracle.
+- [What looks as if it were written twice](what-was-not-merged.md). The probes for walls and dial-backs, the two checkers and a peer's verdicts look alike, and why each stays apart.
 - [`make test` in lanes](test-lanes.md). Where its 37 minutes went, and what now runs side by side.
 
 ## Languages and tools
@@ -37,6 +40,7 @@
 - [Notebooks](notebooks.md). Stopping the cluster of a cell's last run, and where cloudpickle alone is wrong.
 - [One conversion](one-conversion.md). How any object's elements are taken, exact fill values, and why nothing is unpickled on trial.
 - [Other libraries' arrays](other-arrays.md). Private mappings, four ways to make a JAX array, NumPy 1, and the wheel's C library.
+- [Python's private modules](python-packages.md). Five packages for the private modules, hooks that are names, and a stored name that the move broke.
 - [Saves in doubt](saves-in-doubt.md). Why a load is refused when two histories leave the same directory, and the port in the lock's file.
 - [Saves that outlive the cluster](saves.md). Who writes a save, how a load publishes all or none, and which signal reaches `moorings run`.
 - [Taking the handles out of a Python message](python-messages.md). Four ways to find the handles in a body.
@@ -80,11 +84,15 @@
 
 ## Streams and teams
 
+- [A team's steps in C and Fortran](steps-in-c-and-fortran.md). Each field is copied at once, into room of the usual size; and a dtype as text.
+- [A team's steps, beside SST](steps-beside-sst.md). Copying past the caches, whole values for readers that take all, and a layout that is fetched once.
 - [A team's writer](team-writer.md). One value for each rank and step, gathered by a thread of rank 0.
 - [Arrays and saves are crates above the client](crates-above-the-client.md). What left the core, and what had to stay.
 - [Joining a team by name](joining-a-team.md). How ranks that were launched apart meet under a name.
 - [Plans that wrap round, and plans of many blocks](plans-of-blocks.md). One kind of plan for periodic axes, blocks and folds.
+- [Streams in saves](streams-in-saves.md). A stream is one name with an image and many objects, and a load restores it in the entry that commits the other names.
 - [Streams](streams.md). One state machine in the log's table, who waits where, and its checks.
+- [The queue's rate](the-queues-rate.md). A queue's rate is set by its readers' round trips through the log. Running the log on its connections' thread gave 26%.
 
 ## The client's rules
 
@@ -105,15 +113,18 @@
 - [A failure that fed on itself](overload.md). Why a failure among hundreds of hosts fed on itself, and the rules that stop it.
 - [A handoff at full load: what is left to cut](cold-handoffs.md). The CPU of a handoff at full load, its roofline, and why 21 cores needs another protocol.
 - [A long message that was passed over stayed in the store](passed-over-bodies.md). A long message that stayed in the store.
+- [Calls beside repairs](calls-beside-repairs.md). Lookups that wait for no repair, and repairs that give way to one that a call waits for.
 - [Fewer hops in a put and a fetch](fewer-hops.md). Values that leave with their message, transfers on the loop, and what each kind of hop costs.
 - [Fewer views, and cheaper ones](cheap-views.md). What made views in an all-to-all, and 2,000 simulated hosts.
 - [Full stores](full-stores.md). Three rules that stalled short values beside a huge one, and two designs that lost.
 - [Learned backups](learned-backups.md). One transfer for a plain put, its bounds, and what it does to the odds of loss.
+- [Lent pages, and cheaper cold ones](lent-pages.md). Lending with a receipt, sums in the copying threads, and huge pages that interrupt nobody.
 - [Many hosts](many-hosts.md). What went from all to all, and how 512 nodes collapsed on busy cores.
 - [Many values and handles](many-values.md). Every long pass in slices, and what still grows with the load.
-- [One machine for a call](one-machine-for-a-call.md). A put's waits in the protocol, and deadlines by progress in place of a rate.
+- [One machine for a call](one-machine-for-a-call.md). The waits of a put and a fetch in the protocol, and deadlines by progress in place of a rate.
 - [One sum for a piece](one-sum.md). One keyed sum for a piece, which gained far less than we thought.
 - [Opening a group without the log](opening-groups.md). An owner opens a group with no leader, and the log records it later.
+- [Ordinary Python at full load, and who gets the cores](ordinary-python.md). Why `ensemble` is slow, a decoder that runs no Python, the owner's lists as tables, and what the scheduler's groups do.
 - [Page tables, and long values](page-tables.md). A protection key in place of `mprotect`, huge pages, and eight stripes.
 - [Ranks that step together](burst.md). Ranks that step together: the load, its floors and its profile.
 - [Removing direct delivery, and getting the rate back](removing-direct-delivery.md). What gave the full load its rate back, and the trials that did not.
@@ -126,6 +137,7 @@
 - [The CPU of a handoff, and the queue that it makes](cpu-of-a-handoff.md). Why the cores stay at 30, and a line of wake-ups that was removed.
 - [The fused put and send](fused.md). How a put's future travels, delivery with a pin, and why delivery by the backup was not kept.
 - [The small values in a burst](small-values-in-a-burst.md). A flat profile, and four trials with no gain.
+- [The trips of a put](trips-of-a-put.md). What each trip through a loop costs a put, why urgent output leaves first, and why ready room and leases do not pay.
 - [Where one exchange's microseconds go](cold-hops.md). Where one exchange's microseconds go, through each interface.
 - [Who gets room](admission.md). Who gets room, as one part of the protocol.
 - [`--poll`](polling.md). Who spins with `--poll`, and what it gains.
@@ -158,6 +170,7 @@
 - [Rolling restarts](rolling-restarts.md). Why the ready line waits for repairs, and asks every member.
 - [Running the log in the real node](the-log-in-the-node.md). Its thread and connections, refusals at a join, and sleeping for a lease.
 - [Salvage](salvage.md). Writing a save with no leader, no worker and no room.
+- [Shedding](shedding.md). A full host moves away the values that it has put and keeps only for others.
 - [Simulating the log](simulating-the-log.md). A real log for seeds and a perfect one for searches.
 - [Stopping a node](stopping.md). Why it first finds an heir for each group, and how a whole cluster still stops at once.
 - [The simulator runs `recover`](simulating-recover.md). An operator in the simulator, and the two faults that it found.

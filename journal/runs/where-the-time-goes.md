@@ -111,3 +111,8 @@ c340ea43 and f7ed91f ran in turn, with `counts --duration 15`. [Performance](../
 | loops and workers that wait for a core | 38 and 40; 37 and 49 | 36 and 59; 34 and 68 | | |
 
 The whole gain is in the fetch. The put is as it was, and is three times the limit of the whole exchange. The sixty machines have not been run again since the changes.
+
+## The second question for separate machines
+
+Pushes, learned backups and urgent output were each timed on one machine, where the wait is for a core. On sixty the wait was for two transfers in series.
+**Did those changes shorten an exchange there, and is a step of bound neighbours now one transfer?** The same 60 machines and loads answer it.

@@ -38,14 +38,25 @@ The rest is an ordinary move: backups go first, the taker must stay less full th
 | Shed a group of which anything is for others. | Not built. One published body of 100 bytes would move a group whose arrays are all in use. |
 | Count each group's held bytes exactly. | Not built. That is work in every handoff. A slice of each group is looked at instead, and only while a put waits. |
 
+## How far others fill
+
+At first they filled completely, which gave the figures above and [bug 5811](../bugs/5811-shedding-fills-the-consumer.md). Now they fill to half, and to seven eighths once a put has waited 10 s.
+
+| option | outcome |
+| --- | --- |
+| Half, always. | Not built. It gains nothing at a skew of 1, where the cluster was already 55% full. |
+| Seven eighths, always. | Not built. A consumer whose workers use the half that the manual gives them would be stuck behind a producer that it only throttles. |
+| Keep room only on hosts whose workers hold the values. | Not built. The consumer of a name or a ticket is not known beforehand. |
+
 ## The simulator
 
 `layouts/filling.rs` fills ten hosts with skews of 0.5 to 9, two or three copies, and with or without racks. Makers keep none, a quarter or all of their values.
 It objects to a refusal unless the cluster is 85% full, or the host's own workers hold 80% of its store. With the flaw `NeverShed` it objects within eight seeds.
-In 500 seeds, every refusal that such workers did not explain came at 97% or more. So it did in 100 seeds with four hosts, and in 40 with thirty.
+Before those limits, in 500 seeds, every refusal that such workers did not explain came at 97% or more. So it did in 100 seeds with four hosts, and in 40 with thirty.
 
 ## What it costs
 
-- One producer that nobody keeps up with can now fill the whole cluster. Before, it stopped at its own store and as much again in backups.
+- One producer that nobody keeps up with can now fill seven eighths of the cluster, after one wait of 10 s. Before, it stopped at its own store and as much again in backups.
+  A consumer that has been away for that long may then have only an eighth of a store to work in.
 - A group that has been shed is closed, and stays in the view until its last value is freed.
 - A put still waits only 20 s. If one group takes longer to copy, it raises `StoreFull` while room is on its way.

@@ -101,6 +101,7 @@ def test_added_hosts_take_the_backups_that_fill_an_idle_one(start, connect):
     assert all(it.fetch() == bytes([number]) * 2 * MB for number, it in enumerate(kept))
 
 
+@pytest.mark.slow
 def test_a_full_host_sheds_what_only_other_hosts_workers_hold(start, connect):
     cluster, kept = start(5, memory=32 * MB), []
     maker, holder = map(connect, cluster.nodes[:2])

@@ -37,7 +37,7 @@ const ASKED: usize = 16;
 const NEWEST_ASKED: usize = 4;
 
 /// A whole store, as a share of itself.
-const WHOLE: u64 = 1 << 20;
+pub(super) const WHOLE: u64 = 1 << 20;
 /// What a move must gain unless it is urgent, so that an ordinary load's ups and downs cause none.
 const LEAST_GAIN: u64 = WHOLE / 16;
 
@@ -118,6 +118,12 @@ impl Occupancy {
     fn share_with(&self, bytes: u64) -> u64 {
         let kept = u128::from(self.kept_bytes) + u128::from(bytes);
         (kept * u128::from(WHOLE) / u128::from(self.store_bytes.max(1))).try_into().unwrap_or(!0)
+    }
+
+    /// Only for its share.
+    fn together(self, other: &Self) -> Self {
+        let kept_bytes = self.kept_bytes.saturating_add(other.kept_bytes);
+        Self { kept_bytes, store_bytes: self.store_bytes.saturating_add(other.store_bytes), ..self }
     }
 
     /// It may first have to evict spares, and some may be in use.
@@ -281,7 +287,15 @@ impl Keeper {
         let own = Occupancy { kept_bytes, store_bytes, ..Occupancy::default() }.share_with(0);
         let below_share = own.saturating_sub(if need == Need::Laden { LEAST_GAIN } else { 0 });
         let mut choices = Vec::new();
+        // The emptiest alone says too little, since the backups of new puts go to the others too.
+        let others = answers.values().flatten().fold(Occupancy::default(), Occupancy::together);
         for (id, group, bytes) in self.movable(cx, health, need) {
+            let is_shed = least_need_to_move(cx, group) > need;
+            let fullest = if is_shed { self.shedding.fullest_taker(cx.now()) } else { u64::MAX };
+            if is_shed && others.share_with(bytes) >= fullest {
+                continue;
+            }
+            let below_share = below_share.min(fullest);
             for (&to, room) in answers.iter().filter_map(|(to, room)| Some((to, (*room)?))) {
                 let must_evict = bytes > room.unused_bytes;
                 if room.can_take(bytes, below_share)
@@ -290,13 +304,14 @@ impl Keeper {
                 {
                     let offers = (giving.offers_to.get(&to), giving.offers_of.get(&id));
                     let cost = (must_evict, least_need_to_move(cx, group));
-                    choices.push((offers, cost, room.share_with(0), Reverse(bytes), id, to));
+                    let rank = (offers, cost, room.share_with(0), Reverse(bytes));
+                    choices.push((rank, to, Offer { group: id, bytes, below_share }));
                 }
             }
         }
-        let (.., Reverse(bytes), group, to) = choices.into_iter().min()?;
-        cx.tell(to, Message::Offer(Offer { group, bytes, below_share }));
-        Some((group, to))
+        let (_, to, offer) = choices.into_iter().min_by_key(|it| (it.0, it.2.group, it.1))?;
+        cx.tell(to, Message::Offer(offer));
+        Some((offer.group, to))
     }
 
     /// The groups here that need no repair, each with its bytes.

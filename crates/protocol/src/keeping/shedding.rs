@@ -3,17 +3,25 @@
 //! A value stays on the host that put it, though its holders are all elsewhere, or it is only published. That is cheapest
 //! while there is room, since a change of owner costs every host a report. See journal/decisions/shedding.md.
 //!
-//! Invariant: no group is marked unless a put here has lately waited for longer than room takes to come back by itself.
+//! Invariants:
+//!
+//! - No group is marked unless a put here has lately waited for longer than room takes to come back by itself.
+//! - No taker is filled. Room comes back only when a consumer lets go, and that may first have to put its result.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::Keeper;
+use super::{Keeper, moves::WHOLE};
 use crate::{Flaw, GroupId, Time, ValueId, context::Context};
 
 /// By then the values that were dropped before the put began have been freed.
 const AFTER_WAITING: Duration = Duration::from_secs(1);
 /// So that the puts which follow need not each wait as long.
 const GOES_ON_FOR: Duration = Duration::from_secs(2);
+/// A put that has waited this long is half way to failing. Until then its producer may only be throttled.
+const PRESSING_AFTER: Duration = Duration::from_secs(10);
+/// How full other hosts may get. At first their own workers keep their half.
+const FULLEST: u64 = WHOLE / 2;
+const FULLEST_IF_PRESSING: u64 = WHOLE / 8 * 7;
 /// A group moves whole, and what is held here may have to be fetched again. So one part in this many must be for others.
 const LEAST_SHARE: u64 = 8;
 const FEWEST_LOOKED_AT: usize = 16;
@@ -21,6 +29,7 @@ const FEWEST_LOOKED_AT: usize = 16;
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Shedding {
     until: Time,
+    pressing_until: Time,
     /// The latest look at each of this node's open groups.
     looks: BTreeMap<GroupId, Look>,
 }
@@ -36,7 +45,15 @@ impl Shedding {
     pub fn note_waiting_put(&mut self, since: Time, now: Time) {
         if since + AFTER_WAITING <= now {
             self.until = now + GOES_ON_FOR;
+            if since + PRESSING_AFTER <= now || now < self.pressing_until {
+                self.pressing_until = now + PRESSING_AFTER;
+            }
         }
+    }
+
+    /// The share that a taker must stay below, and so must the hosts that were asked, taken together.
+    pub fn fullest_taker(&self, now: Time) -> u64 {
+        if now < self.pressing_until { FULLEST_IF_PRESSING } else { FULLEST }
     }
 
     pub fn may_go(&self, group: GroupId) -> bool {

@@ -285,3 +285,62 @@ fn a_lookup_of_an_edition_that_has_ended_waits_for_the_owner_that_may_have_freed
         assert_eq!(hosts.load_within(seconds(1), loader, ticket), None, "it has a freed value");
     });
 }
+
+/// The name ends and the owner falls silent, each at a random step, among random cuts. From a lookup's yes onwards, every
+/// host that may own the group must have the value. Says whether the yes came beside a silent former owner.
+fn look_up_around_a_take_over(seed: u64, settings: &Settings) -> bool {
+    let mut state = seed;
+    let mut below = |limit: usize| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) as usize % limit
+    };
+    let mut hosts = Hosts::with(5, settings);
+    let (body, ticket, reader) = hosts.publish_one();
+    let backup = hosts.backup_of(body);
+    let loader = (1..5).rfind(|it| ![backup, reader].contains(it)).unwrap();
+    let (silent_at, ended_at, loaded_at) = (below(30), below(90), 30 + below(60));
+    let (is_paused, mut is_held, mut was_early) = (below(2) == 0, false, false);
+    hosts.are_pulls_held = true;
+    hosts
+        .stalled
+        .extend([(0, backup), (backup, 0), (reader, backup)].iter().filter(|_| below(2) == 0));
+    for step in 0..160 {
+        match below(40) {
+            _ if step == 110 => {
+                (hosts.paused, hosts.stalled, hosts.cut_from_log) = Default::default()
+            }
+            _ if step == silent_at && is_paused => _ = hosts.paused.insert(0),
+            _ if step == silent_at => hosts.cut_off(0),
+            0 if step < 110 => _ = hosts.stalled.insert((below(5), below(5))),
+            1 if step < 110 => _ = hosts.cut_from_log.insert([0, backup][below(2)]),
+            2 => _ = hosts.cut_from_log.remove(&[0, backup][below(2)]),
+            3 => hosts.stalled.retain(|way| way.0 != [0, reader][step % 2]),
+            _ => {}
+        }
+        if step == ended_at {
+            hosts.change(reader, "state", None);
+        }
+        if step == loaded_at {
+            hosts.all[loader]
+                .node_mut()
+                .load(worker(loader), CallId(0), ticket.clone(), 1)
+                .unwrap();
+        }
+        hosts.run(STEP * 4);
+        if hosts.take_result(loader) == Some(Ok(Outcome::Nothing)) {
+            is_held = true;
+            was_early = hosts.paused.contains(&0) && hosts.group(body).owner == Some(node(backup));
+        }
+        let has_it = |it: &NodeId| hosts.has_copy(index(*it), body.value);
+        assert!(!is_held || hosts.group(body).keepers.iter().all(has_it), "seed {seed} freed it");
+    }
+    was_early
+}
+
+#[test]
+fn what_a_lookup_gives_stays_on_every_keeper_whenever_its_name_ends() {
+    shows(Flaw::TrustOwnEdition, "freed it", |settings| {
+        let early = (0..300).filter(|seed| look_up_around_a_take_over(*seed, settings)).count();
+        assert!(early >= 10, "only {early} were answered beside a silent owner");
+    });
+}

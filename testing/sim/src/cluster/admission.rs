@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use moorings_protocol::{
-    CallId, NodeId, Purpose, Room, ValueId, WorkerId,
+    CallId, NodeId, Purpose, Room, Time, ValueId, WorkerId,
     admission::{
         Admission, Counted, CountingSpace, Disk, Eviction, Holdings, PutRequest, Space, State,
     },
@@ -120,9 +120,15 @@ impl Cluster {
         let has_room = stretch.is_some();
         unsaved.extend(stretch.map(|it| (request.call, it.into())));
         if !has_room {
-            self.call(machine, |node| node.note_waiting_put(request.since));
+            self.note_waiting_put(machine, request.since);
         }
         has_room
+    }
+
+    /// `since` is on the simulator's clock, and a node has its own.
+    pub fn note_waiting_put(&mut self, machine: usize, since: Time) {
+        let since = since + self.process(machine).clock_ahead;
+        self.call(machine, |node| node.note_waiting_put(since));
     }
 
     pub fn give_up_on_room(&mut self, machine: usize) {

@@ -154,13 +154,13 @@ impl Cluster {
 
     pub(super) fn do_chores(&mut self, machine: usize) {
         let now = self.now;
-        let Process { host, calls, rooms, .. } = self.process(machine);
+        let Process { host, calls, rooms, clock_ahead, .. } = self.process(machine);
         calls.has_planned_chores = false;
         calls.progress.review(host, now);
         let Some((node, rooms)) = host.node_mut().zip(rooms.as_mut()) else { return };
         rooms.admission.forget_puts_unless(|key| calls.has(key));
         if let Some((since, _)) = calls.puts.first_in_line() {
-            node.note_waiting_put(since);
+            node.note_waiting_put(since + *clock_ahead);
         }
         let mut due = Vec::from_iter(calls.puts.deadlines(&calls.progress));
         due.sort_unstable();

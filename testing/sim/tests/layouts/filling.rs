@@ -81,6 +81,23 @@ fn some_would_be_if_no_host_shed_its_own_groups() {
     assert!(!needless_refusals(&Settings { flaw, ..Settings::default() }, 8).is_empty());
 }
 
+/// Bug 5811. A producer runs ahead until it is refused. Its consumer must put a result before it can let go of anything.
+#[test]
+fn shedding_leaves_a_consumer_room_for_its_results() {
+    (0..layouts() / 10).into_par_iter().for_each(|seed| {
+        let mut rng = Rng::with_seed(seed);
+        let (hosts, size) = (rng.usize(4..8), rng.u64(MB / 2..2 * MB));
+        let (patience, results) = [(5, CAPACITY / 3), (20, CAPACITY / 16)][rng.usize(..2)];
+        let mut scene = Scene::new(seed, Settings::default(), &vec![given(CAPACITY); hosts], 0);
+        scene.boot(0..hosts);
+        while scene.put(0, size, None, seconds(patience)) {
+            scene.hand_on(1);
+        }
+        let fits = (0..results / MB).all(|_| scene.put(1, MB, None, seconds(20)));
+        assert!(fits, "seed {seed}: the consumer has no room");
+    });
+}
+
 /// The first machine puts, and the second holds. The victim is any other, or the first. Says whether it struck.
 fn strike_a_shedding(seed: u64) -> bool {
     let mut rng = Rng::with_seed(seed);

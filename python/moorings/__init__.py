@@ -11,6 +11,7 @@ A value is freed once every worker has let go of it, and no sooner.
 """
 
 # Stored pickles name the private modules that lie beside this file, so those never move.
+# Stored code also names each public class by its module: see tests/saves/test_stored_names.py.
 
 from ._collectives._plans import BlockPlan, Plan
 from ._collectives._steps import TeamWriter, Tile

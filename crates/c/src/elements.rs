@@ -25,7 +25,10 @@ impl moorings_section {
     /// As for [`elements`].
     pub(crate) unsafe fn elements<'a, const W: bool>(&self) -> Result<Elements<'a, W>> {
         if self.layout.lengths()?.contains(&u64::MAX) {
-            return Err(refused("the array's size is unknown; pass a(:n) for one declared a(*)"));
+            return Err(refused(
+                "the array's size is unknown; pass a(:n) for an array declared a(*), a(i:max(j, i - 1)) \
+                 for a section that may be empty, and an allocatable variable for an expression that may be",
+            ));
         }
         let has_gaps = self.strides.iter().any(|&stride| stride != 0);
         let strides = if has_gaps { self.strides.as_ptr() } else { std::ptr::null() };

@@ -9,6 +9,7 @@ import moorings
 from support.network import shell
 
 from .. import record
+from . import saves
 from .judge import objections
 from .stage import EXPEL_AFTER, Stage
 
@@ -25,6 +26,7 @@ def main():
     add("--memory", default="256MiB")
     add("--biggest", type=int, default=1 << 20, help="the bytes of the largest values")
     add("--spill", action="store_true")
+    add("--saves", action="store_true", help="save all the time, and check each save")
     options = parser.parse_intermixed_args()
     folder = options.folder.resolve()
     if options.faults:
@@ -35,11 +37,19 @@ def main():
         with moorings.LocalCluster(
             expel_after=EXPEL_AFTER, log_directory=folder / "logs", **settings
         ) as cluster:
-            Stage(folder, cluster, options.seed, options.biggest).run(options.faults)
+            kind = saves.SavingStage if options.saves else Stage
+            stage = kind(folder, cluster, options.seed, options.biggest)
+            stage.run(options.faults)
+        if options.saves:
+            with (
+                moorings.LocalCluster(hosts=2, memory=options.memory) as later,
+                moorings.connect(later.nodes[0].address) as worker,
+            ):
+                stage.read_out_saves(worker, record.read(folder / "record"))
     events = record.read(folder / "record")
     outcomes = collections.Counter(f"{it.op} {it.error or ''}".strip() for it in events)
     print(dict(sorted(outcomes.items())))
-    found = objections(events)
+    found = [*objections(events), *saves.objections(events)]
     print("\n".join(found[:20]) or "Every promise held.")
     return bool(found)
 

@@ -116,3 +116,39 @@ The whole gain is in the fetch. The put is as it was, and is three times the lim
 
 Pushes, learned backups and urgent output were each timed on one machine, where the wait is for a core. On sixty the wait was for two transfers in series.
 **Did those changes shorten an exchange there, and is a step of bound neighbours now one transfer?** The same 60 machines and loads answer it.
+
+This is 4bd7be30, on 60 machines of the same kind, with the same loads. Their links were slower this time: an idle pair of plain processes took 39.6 and 41.2 ms for two transfers, where it had taken 29.4.
+So the limit, counted as above, is 41 ms, and only ratios compare with the first table. A round trip took 2.2 ms, and one stream carried 41 to 221 MB/s, with a median of 65.
+
+| `counts`: one 1 MB exchange, ms | limit | typical | p90 | p99 | the last | mean of the slowest 1% | the second run: typical, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the producer starts | 0 | 0.28 | 0.9 | 5.3 | 28 | 3.6 | 0.29, 8.2 |
+| `put` | 19.8 | 20.2 | 33.4 | 117 | 269 | 134 | 19.8, 94 |
+| the handle travels | 1.1 | 1.6 | 5.9 | 32 | 111 | 26 | 1.6, 22 |
+| `fetch` | 19.8 | 17.8 | 33.2 | 97 | 260 | 107 | 17.9, 89 |
+| the check | 0.1 | 0.36 | 1.0 | 6.0 | 25 | 2.0 | 0.37, 7.3 |
+| **all** | **41** | **39.4** | **72.7** | **213** | **360** | **273** | **39.9, 186** |
+| plain sockets beside the load | | 39.3 | | 190 | 321 | | 40.7, 171 |
+| ours over theirs; it was 1.29 and 1.26, and 1.9 and 1.4 | | **1.00** | | **1.12** | | | **0.98, 1.08** |
+| handoffs a second | 200,000 | 200,095 | | | | | 199,971 |
+
+| `steps`: ms until hosts had ended a phase, in the median step | half of them | 90% | the last | the long tail |
+| --- | --- | --- | --- | --- |
+| all ranks have started | 2.2 | 5.1 | 80 | 75 |
+| all puts have returned | 282 | 521 | 734 | 213 |
+| all handles have arrived | 456 | 625 | 760 | 135 |
+| all values are fetched and checked | 474 | 653 | 796 | 143 |
+
+| share of all cores' time | programs | kernel and interrupts | disk | stolen by the host | idle |
+| --- | --- | --- | --- | --- | --- |
+| `counts` | 14.8% | 27.8% | 0 | 3.8% | 53.6% |
+| its second run | 15.0% | 28.1% | 0 | 4.1% | 52.8% |
+| `steps` | 2.8% | 10.4% | 0 | 2.6% | 84.3% |
+
+Among the quickest 90% of exchanges, 92% of the time was in `put` and `fetch`. **The last were last because of two machines:** the same two were an end of 24 and 22% of the slowest tenth, and in the second run of 20 and 17%. We did not look at why those were slow.
+
+**What follows.**
+
+- With a machine for each host, an exchange now takes what plain sockets take for two transfers, and its p99 is 1.1 times theirs. Both runs held the rate, although 4% of the time was stolen. The two builds did not run in turn, so some of that may be the links.
+- What stands in the way there is the second transfer, which a consumer that is picked at random makes unavoidable for a blocking put.
+- `steps` took 796 ms, against 680. That is 19 times the idle floor, against 23, which two clusters can't tell apart. Its limit is 500 ms at the median rate of a stream. A run has only ten steps, and we did not count how many puts had learned their backups.

@@ -336,6 +336,20 @@ def test_a_ticket_waits_for_a_repair_that_is_moving_and_a_lookup_for_none(start,
 
 
 @isolated
+def test_a_load_waits_for_a_repair_that_is_moving(start, connect, tmp_path):
+    """Bug 5104."""
+    cluster = start(3, memory="256MiB", expel_after=EXPEL_AFTER)
+    worker = connect(owner := cluster.nodes[0])
+    ticket = worker.dumps(state := worker.put(bytes(28 * MB)))
+    backup = next(it for it in cluster.nodes if it is not owner and it.id in state.hosts)
+    began = cap_the_link()
+    backup.kill()
+    eventually(lambda: worker.stats()["repairs"])
+    assert worker.loads(ticket).id == state.id
+    assert time.monotonic() - began > PATIENCE_SECONDS
+
+
+@isolated
 def test_a_publish_ends_though_small_hosts_copy_a_little_in_turn(start, connect, tmp_path):
     """Bug 5552."""
     cluster = start(2, memory="1GiB", expel_after=EXPEL_AFTER)

@@ -20,7 +20,6 @@ impl Poller {
 
     pub fn watch(&self, file: &impl AsFd, source: Source) -> io::Result<()> {
         let interest = match source {
-            Source::Link(u32::MAX) => Interest::READABLE,
             Source::Link(_) => Interest::READABLE | Interest::WRITABLE,
             _ => Interest::READABLE,
         };

@@ -78,7 +78,6 @@ impl Signal {
         let key = self.0.load(Relaxed);
         if key & 1 == 1
             && self.0.compare_exchange(key, key.wrapping_add(1), SeqCst, Relaxed).is_ok()
-            && !crate::trial::defers_wake(&raw const self.0 as usize)
         {
             let _ = futex::wake(&self.0, futex::Flags::empty(), i32::MAX as u32);
         }

@@ -12,7 +12,6 @@ use std::{
     net::TcpStream,
 };
 
-use moorings_shm::trial::{Count, count};
 use rustix::net::{RecvFlags, SendFlags};
 
 use crate::{
@@ -20,7 +19,7 @@ use crate::{
     wire::garbled,
 };
 
-const HEADER_BYTES: usize = 8;
+const HEADER_BYTES: usize = 4;
 const MOST_RECORD_BYTES: usize = 16 << 10;
 const MOST_WRITTEN_BYTES: usize = 4 * MOST_RECORD_BYTES;
 
@@ -38,9 +37,6 @@ pub struct LinkStream {
     unsent: Vec<u8>,
     /// The start of a record whose end has not arrived.
     partial: Vec<u8>,
-    /// Records that have overtaken others.
-    early: Vec<Vec<u8>>,
-    pub names: [u64; 2],
 }
 
 /// How long the record that starts here is, as far as can be told yet.
@@ -57,16 +53,7 @@ fn record_len(bytes: &[u8]) -> io::Result<usize> {
 impl LinkStream {
     /// No byte past the handshake may have been read, or no poller would tell of it.
     pub(crate) fn new(socket: TcpStream, sending: Seals, receiving: Seals) -> Self {
-        let names = [sending.name(), receiving.name()];
-        Self {
-            socket,
-            sending,
-            receiving,
-            unsent: Vec::new(),
-            partial: Vec::new(),
-            early: Vec::new(),
-            names,
-        }
+        Self { socket, sending, receiving, unsent: Vec::new(), partial: Vec::new() }
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -80,7 +67,6 @@ impl LinkStream {
         scratch: &mut [u8],
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<usize> {
-        count(Count::Reads, 1);
         let (len, _) = rustix::net::recv(&self.socket, &mut *scratch, RecvFlags::empty())?;
         if len == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -91,7 +77,7 @@ impl LinkStream {
                 && let len = record_len(rest)?
                 && let Some(record) = rest.split_off_mut(..len)
             {
-                self.take_record(record, &mut take)?;
+                take(self.open(record)?)?;
                 continue;
             }
             let wanted = (record_len(&self.partial)? - self.partial.len()).min(rest.len());
@@ -99,37 +85,10 @@ impl LinkStream {
             rest = &mut rest[wanted..];
             if self.partial.len() == record_len(&self.partial)? {
                 let mut record = mem::take(&mut self.partial);
-                self.take_record(&mut record, &mut take)?;
+                take(self.open(&mut record)?)?;
             }
         }
         Ok(len)
-    }
-
-    pub fn can_batch(&self) -> bool {
-        self.unsent.is_empty() && self.receiving.number() > 0
-    }
-
-    pub fn put_back(&mut self, bytes: &[u8]) {
-        self.unsent = bytes.to_vec();
-    }
-
-    pub fn take_record(
-        &mut self,
-        record: &mut [u8],
-        mut take: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let is_next = |record: &[u8], seals: &Seals| record[4..8] == seals.number().to_le_bytes();
-        if !is_next(record, &self.receiving) {
-            count(Count::Early, 1);
-            self.early.push(record.to_vec());
-            return Ok(());
-        }
-        take(self.open(record)?)?;
-        while let Some(at) = self.early.iter().position(|it| is_next(it, &self.receiving)) {
-            let mut record = self.early.swap_remove(at);
-            take(self.open(&mut record)?)?;
-        }
-        Ok(())
     }
 
     fn open<'a>(&mut self, record: &'a mut [u8]) -> io::Result<&'a [u8]> {
@@ -139,10 +98,9 @@ impl LinkStream {
         Ok(bytes)
     }
 
-    pub fn seal(&mut self, bytes: &[u8], records: &mut Vec<u8>) {
+    fn seal(&mut self, bytes: &[u8], records: &mut Vec<u8>) {
         let [low, high] = (bytes.len() as u16).to_le_bytes();
         records.extend([low, high, !low, !high]);
-        records.extend(self.sending.number().to_le_bytes());
         let start = records.len();
         records.resize(start + bytes.len(), 0);
         let tag = self.sending.encrypt(bytes, &mut records[start..]);
@@ -153,7 +111,6 @@ impl LinkStream {
     fn send(&self, bytes: &[u8]) -> io::Result<usize> {
         let mut sent = 0;
         while sent < bytes.len() {
-            count(Count::Sends, 1);
             match rustix::net::send(&self.socket, &bytes[sent..], SendFlags::NOSIGNAL) {
                 Ok(len) => sent += len,
                 Err(rustix::io::Errno::INTR) => {}

@@ -28,14 +28,6 @@ impl Seals {
         Self { secret, key: key(&secret, 0), generation: 0, next: 0 }
     }
 
-    pub fn number(&self) -> u32 {
-        self.next as u32
-    }
-
-    pub fn name(&self) -> u64 {
-        u64::from_le_bytes(moorings_tls::derive(&self.secret, &[b"name"])[..8].try_into().unwrap())
-    }
-
     pub fn encrypt(&mut self, bytes: &[u8], into: &mut [u8]) -> Tag {
         self.seal(&[], bytes, into)
     }

@@ -21,32 +21,8 @@ use crate::{
 
 impl Dispatcher {
     pub(super) fn read_link(&mut self, id: u32, is_closed: bool, is_writable: bool) {
-        if id != peers::batch::DATAGRAMS {
-            return self.read_from(id, is_closed, is_writable, None);
-        }
-        let (mut tray, mut count) = (std::mem::take(&mut self.links.tray), peers::batch::SLOTS);
-        while count == peers::batch::SLOTS {
-            count = tray.fill();
-            for index in 0..count {
-                if let Some((name, record)) = tray.datagram(index).split_first_chunk_mut()
-                    && let Some(&id) = self.links.by_name.get(&u64::from_le_bytes(*name))
-                {
-                    self.read_from(id, false, false, Some(record));
-                }
-            }
-        }
-        self.links.tray = tray;
-    }
-
-    fn read_from(
-        &mut self,
-        id: u32,
-        is_closed: bool,
-        is_writable: bool,
-        record: Option<&mut [u8]>,
-    ) {
         let Some(mut reading) = self.links.begin_reading(id) else { return };
-        let outcome = reading.read_frames(is_closed, record, |peer, run| {
+        let outcome = reading.read_frames(is_closed, |peer, run| {
             self.host.expect(run);
             run.drain(..)
                 .try_for_each(|frame| self.try_step(Step::Frame(peer, frame)))

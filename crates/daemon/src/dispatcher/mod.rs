@@ -216,7 +216,6 @@ impl Dispatcher {
     }
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
-        moorings_shm::trial::begin_turn();
         self.tick();
         if self.upkeep.is_due(self.now) {
             self.step(Step::Steer);
@@ -257,7 +256,6 @@ impl Dispatcher {
             self.write_to_workers();
             self.step(Step::WriteLinks);
         }
-        self.links.submit();
     }
 
     fn end_turn_with_upkeep(&mut self) {

@@ -26,8 +26,5 @@ impl Dispatcher {
             self.step(Step::WriteUrgentLinks);
         }
         self.workers.waker.wake_urgent();
-        if !moorings_shm::trial::is_on(moorings_shm::trial::WHOLE) {
-            self.links.submit();
-        }
     }
 }

@@ -7,7 +7,6 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io::{self, Write},
     mem::take,
-    os::fd::AsRawFd,
     sync::Arc,
     time::Duration,
 };
@@ -16,7 +15,7 @@ use moorings_protocol::{
     Host, NodeId, RUN, Time,
     wire::{self, Frame},
 };
-use moorings_shm::{socket, trial};
+use moorings_shm::socket;
 use moorings_transport::{LinkStream, Transport};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -24,11 +23,7 @@ use tracing::{debug, info, warn};
 
 use crate::{
     pacing::Share,
-    peers::{
-        self,
-        batch::{self, Batch, Tray},
-        redials::Redials,
-    },
+    peers::{self, redials::Redials},
     poller::{Poller, Source},
 };
 
@@ -53,9 +48,6 @@ const WRITES_PER_TURN: usize = 3;
 const READ_BYTES: usize = 64 << 10;
 
 pub struct Links {
-    batch: Batch,
-    pub tray: Tray,
-    pub by_name: FxHashMap<u64, u32>,
     transport: Arc<Transport>,
     poller: Poller,
     connections: FxHashMap<u32, Connection>,
@@ -76,7 +68,6 @@ pub struct Links {
 }
 
 struct Connection {
-    address: Option<libc::sockaddr_in>,
     peer: NodeId,
     stream: LinkStream,
     dialed: bool,
@@ -124,11 +115,7 @@ pub struct Reading {
 
 impl Links {
     pub fn new(transport: Arc<Transport>, poller: Poller) -> Self {
-        batch::listen(transport.local_addr(), &poller);
         Self {
-            batch: Batch::default(),
-            tray: Tray::default(),
-            by_name: FxHashMap::default(),
             transport,
             poller,
             connections: FxHashMap::default(),
@@ -194,12 +181,7 @@ impl Links {
             .current
             .and_then(|id| self.connections.get(&id))
             .is_some_and(|c| c.dialed == (me < peer) && now < c.opened_at + STALL_LIMIT / 2);
-        self.by_name.insert(stream.names[1], id);
-        let address = peers::among(&[peer], host)
-            .pop()
-            .and_then(|it| batch::address(&it.address.to_string()));
-        let connection =
-            Connection { address, peer, stream, dialed, opened_at: now, partial: Vec::new() };
+        let connection = Connection { peer, stream, dialed, opened_at: now, partial: Vec::new() };
         self.connections.insert(id, connection);
         if !keeps_current {
             if route.quiet_since.is_some_and(|since| now > since + STALL_LIMIT) {
@@ -283,30 +265,17 @@ impl Links {
     pub fn write(&mut self, host: &mut Host, now: Time) {
         self.write_urgent(host, now);
         self.note_unwritten(host);
-        let most = if trial::is_on(trial::WHOLE) { usize::MAX } else { WRITES_PER_TURN };
         let mut peers = take(&mut self.fresh);
-        for peer in peers.drain(most.min(peers.len())..) {
+        for peer in peers.drain(WRITES_PER_TURN.min(peers.len())..) {
             if !self.backlog.contains(&peer) {
                 self.backlog.push_back(peer);
             }
         }
-        peers.extend(self.backlog.drain(..most.min(self.backlog.len())));
+        peers.extend(self.backlog.drain(..WRITES_PER_TURN.min(self.backlog.len())));
         peers.drain(..).for_each(|peer| self.write_to(peer, host, now));
         self.fresh = peers;
-        if !trial::is_on(trial::WHOLE) {
-            self.submit();
-        }
         // A connection that closed meanwhile has left its link to be written again.
         self.note_unwritten(host);
-    }
-
-    pub fn submit(&mut self) {
-        self.batch.submit(|id, rest| {
-            if let Some(connection) = self.connections.get_mut(&id) {
-                connection.stream.put_back(rest);
-                self.routes.entry(connection.peer).or_default().blocked = true;
-            }
-        });
     }
 
     /// Has the link written ahead of the others, unless too many are.
@@ -393,36 +362,13 @@ impl Links {
                 return;
             }
             let current = route.current.and_then(|id| Some((id, self.connections.get_mut(&id)?)));
-            let Some((id, Connection { stream, address, .. })) = current else {
+            let Some((id, Connection { stream, .. })) = current else {
                 // Further dials of one that is away are left to `mend`, which rations them.
                 if !unwritten.is_empty() && (route.redial.is_zero() || !host.is_away(peer)) {
                     self.dial(peer, host, now);
                 }
                 return;
             };
-            let len = unwritten.len();
-            if len > 0 && self.batch.sends.iter().any(|send| send.0 == id) {
-                self.submit();
-                continue;
-            }
-            trial::count(trial::Count::Long, usize::from(len > 1400));
-            if trial::is_on(trial::DATAGRAMS | trial::RING)
-                && (1..=batch::MOST_BYTES).contains(&len)
-                && stream.can_batch()
-            {
-                let Batch { bytes, datagrams, sends, .. } = &mut self.batch;
-                let start = bytes.len();
-                if let Some(address) = address.filter(|_| trial::is_on(trial::DATAGRAMS)) {
-                    bytes.extend(stream.names[0].to_le_bytes());
-                    stream.seal(unwritten, bytes);
-                    datagrams.push((address, start..bytes.len()));
-                } else {
-                    stream.seal(unwritten, bytes);
-                    sends.push((id, stream.socket().as_raw_fd(), start..bytes.len()));
-                }
-                host.wrote(peer, len);
-                continue;
-            }
             let outcome = match unwritten {
                 [] => stream.flush().map(|()| 0),
                 _ => stream.write(unwritten),
@@ -469,7 +415,6 @@ impl Reading {
     pub fn read_frames(
         &mut self,
         to_the_end: bool,
-        record: Option<&mut [u8]>,
         mut receive: impl FnMut(NodeId, &mut SmallVec<[Frame; RUN]>) -> io::Result<()>,
     ) -> io::Result<()> {
         let Self {
@@ -511,9 +456,6 @@ impl Reading {
             }
             Ok(())
         };
-        if let Some(record) = record {
-            return stream.take_record(record, take_bytes);
-        }
         let share = Share::begin();
         while !share.is_spent() {
             let len = match stream.read(scratch, &mut take_bytes) {

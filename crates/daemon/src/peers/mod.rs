@@ -1,6 +1,5 @@
 //! From the protocol's ids to the transport's addresses.
 
-pub mod batch;
 pub mod dial_backs;
 pub mod links;
 pub mod redials;

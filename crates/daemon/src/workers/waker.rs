@@ -86,10 +86,6 @@ impl Waker {
     }
 
     pub fn wake_all(&mut self) {
-        use moorings_shm::trial;
-        if trial::is_on(trial::WHOLE) && trial::is_on(trial::RING) {
-            return self.sleepers.clear();
-        }
         let is_few = self.sleepers.len() < LEAST_HANDED_OVER;
         if !self.is_loop_behind && (is_few || self.takes_time_for_them()) {
             return self.sleepers.clear();

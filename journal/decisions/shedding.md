@@ -41,6 +41,7 @@ The rest is an ordinary move: backups go first, the taker must stay less full th
 ## How far others fill
 
 At first they filled completely, which gave the figures above and [bug 5811](../bugs/5811-shedding-fills-the-consumer.md). Now they fill to half, and to seven eighths once a put has waited 10 s.
+With that, values that are sent on fill the ten nodes to 94%, 98% and 92% at the three skews, in one run each. The slowest put takes 1, 11 and 12 s.
 
 | option | outcome |
 | --- | --- |

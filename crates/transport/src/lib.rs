@@ -199,6 +199,7 @@ struct Shared {
     /// Where each name last led.
     looked_up: Mutex<HashMap<String, Vec<SocketAddr>>>,
     lines: Lines,
+    patience: line::Patience,
     forwarded: Forwarded,
     sent_bytes: AtomicU64,
     complaints: Complaints,
@@ -285,6 +286,7 @@ impl Transport {
             arriving: Mutex::default(),
             looked_up: Mutex::default(),
             lines: Lines::default(),
+            patience: line::Patience::default(),
             forwarded: Forwarded::default(),
             sent_bytes: AtomicU64::default(),
             complaints: Complaints::default(),
@@ -556,6 +558,12 @@ impl Transport {
     /// other thread on its way to the task, or from it.
     pub fn run_beside_control(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.shared.control_runtime.spawn(task);
+    }
+
+    /// For tests of a line's shape, which a busy machine would otherwise change. This host then finds nobody
+    /// slow, and leaves the host ahead only when its connection fails.
+    pub fn keep_places_in_lines(&self) {
+        self.shared.patience.make_endless();
     }
 
     /// While the log shows that a peer has stopped renewing its lease, no other path to it is looked for.

@@ -6,13 +6,16 @@
 
 use std::{
     collections::HashMap,
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use moorings_types::{NodeId, ValueId};
 
-use crate::{PullId, lock, wire::CHUNK_BYTES};
+use crate::{PullId, lock, socket::STALL_LIMIT, wire::CHUNK_BYTES};
 
 /// Below this, the extra round trip costs more than the source saves.
 pub const LEAST_PASSED_ON_BYTES: u64 = 256 << 10;
@@ -22,16 +25,36 @@ const LEAST_CHAINED_BYTES: u64 = 32 * CHUNK_BYTES as u64;
 /// A short value is in the socket's buffer long before it has left the host.
 const LINGER: Duration = Duration::from_millis(20);
 
-/// How long the host ahead may be silent. Leaving a chain halves a keeper's speed for the rest of a
-/// long transfer, so a lost packet (200 ms or more) or a busy host must not be reason enough.
-pub fn patience(whole_len: u64) -> Duration {
-    Duration::from_millis(if whole_len >= LEAST_CHAINED_BYTES { 1000 } else { 250 })
+/// How long a host in a line waits for others.
+#[derive(Default)]
+pub struct Patience {
+    is_endless: AtomicBool,
 }
 
-/// A host that gets no chunk for this long stops keeping others waiting. They may reach a source
-/// that it can't.
-pub fn longest_wait_for_chunk(whole_len: u64) -> Duration {
-    patience(whole_len) * 4
+impl Patience {
+    /// How long the host ahead may be silent. Leaving a chain halves a keeper's speed for the rest of a
+    /// long transfer, so a lost packet (200 ms or more) or a busy host must not be reason enough.
+    pub fn with_host_ahead(&self, whole_len: u64) -> Duration {
+        match self.is_endless() {
+            true => STALL_LIMIT,
+            false if whole_len >= LEAST_CHAINED_BYTES => Duration::from_secs(1),
+            false => Duration::from_millis(250),
+        }
+    }
+
+    /// A host that gets no chunk for this long stops keeping others waiting. They may reach a source
+    /// that it can't.
+    pub fn for_chunk(&self, whole_len: u64) -> Duration {
+        self.with_host_ahead(whole_len) * 4
+    }
+
+    pub fn is_endless(&self) -> bool {
+        self.is_endless.load(Relaxed)
+    }
+
+    pub fn make_endless(&self) {
+        self.is_endless.store(true, Relaxed);
+    }
 }
 
 pub type Place = (NodeId, PullId);

@@ -17,7 +17,7 @@ use crate::{
     ahead::Guess,
     channel::{Channel, Cover, MOST_PIECE_BYTES},
     lending::Lending,
-    line::{self, Turn},
+    line::Turn,
     lock,
     pace::{Role, Stopwatch, trial, walls},
     peers::Lane,
@@ -203,7 +203,7 @@ async fn send_part(
     (part, lane): (Range<usize>, Lane),
     mut stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
-    let longest_wait = line::longest_wait_for_chunk(here.borrow().whole_len());
+    let longest_wait = shared.patience.for_chunk(here.borrow().whole_len());
     let (mut start, mut lending) = (part.start, Lending::default());
     loop {
         let chunk_start = start - (start - part.start) % CHUNK_BYTES;

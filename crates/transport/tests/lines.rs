@@ -23,7 +23,7 @@ use moorings_types::ValueId;
 
 use crate::{
     harness::*,
-    proxy::{Lane, Proxy},
+    proxy::{FRAME_BYTES, Lane, Proxy},
 };
 
 const LARGE: usize = 40 * MIB + 5;
@@ -137,13 +137,28 @@ fn each_stripe_of_a_very_large_value_has_a_chain_that_outlasts_a_lie() {
 
 #[test]
 fn a_shorter_value_spreads_in_a_tree() {
-    let crowd =
-        Crowd::new(8, 24 * MIB, |_| Lane { rest: Duration::from_millis(2), ..Lane::default() });
+    let lane = |host| Lane {
+        rest: Duration::from_millis(2),
+        // The source stays busy until all have joined its line.
+        hold_at: if host == 0 { MIB } else { 0 }.into(),
+        counts_by_connection: true,
+        holds_each: true,
+        ..Lane::default()
+    };
+    let crowd = Crowd::new(8, 24 * MIB, lane);
+    crowd.hosts.iter().for_each(|host| host.transport.keep_places_in_lines());
+    let (handshake, stripes) = (proxy::handshake_bytes().1, stripes::of(24 * MIB).len());
+    let has_answered_each_stripe = |source: &Proxy| {
+        source.passed() >= source.connections.load(SeqCst) * handshake + stripes * FRAME_BYTES
+    };
     let _pulls: Vec<_> = (1..8).map(|host| crowd.pull(host)).collect();
+    eventually(|| crowd.sources[1..].iter().all(has_answered_each_stripe));
+    crowd.sources.iter().for_each(Proxy::release);
     (1..8).for_each(|host| crowd.expect_bytes(host));
-    let mut sent: Vec<_> = (0..8).map(|host| crowd.copies_sent(host).round() as u32).collect();
+    let tenths = |host| (crowd.copies_sent(host) * 10.0).round() as u32;
+    let mut sent: Vec<_> = (0..8).map(tenths).collect();
     sent[1..].sort_unstable();
-    assert_eq!(sent, [2, 0, 0, 0, 0, 1, 2, 2]);
+    assert_eq!(sent, [20, 0, 0, 0, 0, 10, 20, 20]);
 }
 
 #[test]

@@ -60,6 +60,9 @@ impl Stopwatch {
         role: Role,
         whole_len: u64,
     ) -> Option<Self> {
+        if shared.patience.is_endless() {
+            return None;
+        }
         let kind = Kind::of(whole_len);
         Some(Self {
             membership: shared.membership()?,

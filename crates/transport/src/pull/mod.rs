@@ -34,7 +34,7 @@ use self::{incoming::Incoming, prefault::Prefaulting};
 use crate::{
     Event, Peer, Shared,
     crew::{Job, Seat},
-    line, lock,
+    lock,
     pace::{Role, Stopwatch},
     peers::{Connection, Lane, MOST_PATIENCE, Membership, Pool},
     socket::STALL_LIMIT,
@@ -168,13 +168,15 @@ impl Begun {
         let Self { order, updates, progress } = self;
         let (prefaulter, stripe_len) =
             (Arc::new(into.prefaulter()), stripes::len_for(into.len() as usize));
-        let mut races = into.fill(stripe_len).into_iter().map(|mut stripe| {
+        let races = into.fill(stripe_len).into_iter().map(|mut stripe| {
             let crew = order.shared.crew(order.lane);
             let job = crew.take_on(stripe.unfinished().len() as u64, Seat::LOOP);
             let (runner, sources) = (job.runner.clone(), updates.borrow().clone());
             let race = runner.enter(|| order.race(&mut stripe, sources, progress.clone(), job));
             (runner, race.run(stripe, prefaulter.clone(), updates.clone()))
         });
+        // Once one stripe has joined a line, a host behind may ask for any. So all are on offer before one runs.
+        let mut races = Vec::from_iter(races).into_iter();
         let (runner, first) = races.next().expect("there is at least one stripe");
         let others = Vec::from_iter(races.map(|(runner, race)| {
             let (done, stripe) = oneshot::channel();
@@ -383,7 +385,7 @@ impl Race {
 
     fn be_patient_with(&mut self, node: NodeId) {
         let patience = match self.ahead == Some(node) {
-            true => line::patience(self.whole_len),
+            true => self.order.shared.patience.with_host_ahead(self.whole_len),
             // It may need a handshake, and shares its link with the other stripes.
             false if self.order.lane == Lane::Long => MOST_PATIENCE,
             false => self.pool(node).map_or(LAST_BACKOFF, |pool| pool.patience()),

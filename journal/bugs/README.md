@@ -951,3 +951,6 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 5612: a container's total, less the host's pool](5612-a-containers-total-less-the-hosts-pool.md)
 - [Bug 5631: the review of progress kept a waiting node awake](5631-a-review-of-progress-keeps-a-node-awake.md)
 - [Bug 5771: a long put makes attempts beside one that is being pulled](5771-attempts-beside-one-that-is-pulled.md)
+- [Bug 5811: shedding fills every store, and a pipeline then stands still for good](5811-shedding-fills-the-consumer.md)
+- [Bug 5831: code in a save named a class that had moved](5831-stored-code-named-a-moved-class.md)
+- [Bug 5851: a host in a line was asked for a stripe that it had yet to offer](5851-a-stripe-is-asked-for-before-it-is-on-offer.md)

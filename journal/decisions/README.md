@@ -114,6 +114,7 @@
 - [A handoff at full load: what is left to cut](cold-handoffs.md). The CPU of a handoff at full load, its roofline, and why 21 cores needs another protocol.
 - [A long message that was passed over stayed in the store](passed-over-bodies.md). A long message that stayed in the store.
 - [Calls beside repairs](calls-beside-repairs.md). Lookups that wait for no repair, and repairs that give way to one that a call waits for.
+- [Datagrams and rings](datagrams-and-rings.md). Links over UDP gained a third of a core and a twelfth of the typical exchange, and io_uring made it slower. Neither is kept.
 - [Fewer hops in a put and a fetch](fewer-hops.md). Values that leave with their message, transfers on the loop, and what each kind of hop costs.
 - [Fewer views, and cheaper ones](cheap-views.md). What made views in an all-to-all, and 2,000 simulated hosts.
 - [Full stores](full-stores.md). Three rules that stalled short values beside a huge one, and two designs that lost.

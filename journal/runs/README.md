@@ -8,6 +8,7 @@
 - [Attacking the threat model](security-review.md). Each claim, what was tried against it, and the four that did not hold.
 - [Bugs, and the runs that showed them](bugs.md). Each one, with the run that showed it.
 - [Changes to tests, checked by someone else](test-changes.md). Whether each is as strict as before.
+- [Checking shedding, and lookups beside repairs](checking-shedding.md). A deadlock behind a slow consumer, lookups beside a silent former owner, and a verdict on each changed fault test.
 - [Checking the overdrafts and the moves](checking-overdrafts-and-moves.md). Four bugs, and the judge of room.
 - [Earlier figures](earlier-figures.md). Release 0.2.0, and the builds between it and those series.
 - [Figures with direct messages](figures-with-direct-messages.md). Every run of four series, in which the p99 at full load gained nothing.
@@ -44,6 +45,7 @@
 
 - [Checking a team's writer, plans of blocks and joins](checking-teams-and-steps.md). What an outsider broke in the writer.
 - [Checking pushes, transfers on the loop and learned backups](checking-pushes-and-learned-backups.md). Slow links, full and expelled receivers, and two bugs in short turns.
+- [Checking saved streams, and steps in C and Fortran](checking-saved-streams.md). A second reader's trials of streams in saves, and of a team's steps in C and Fortran, under faults.
 - [Checking streams](checking-streams.md). A recorder of writers, readers and plots under faults, and five bugs outside the table.
 
 ## The client's rules
@@ -56,6 +58,7 @@
 - [A second reading of direct delivery](reading-direct-delivery.md). Four faults that a second reading found, one of them a leak.
 - [A second reading of unrecorded groups, keyed sums, the shelf and protection keys](reading-groups-and-sums.md). A second reading of those, and three faults with one cause.
 - [Checking full stores](checking-full-stores.md). A huge put that short ones starved, and a verdict on each changed fault test.
+- [Checking lent pages](checking-lent-pages.md). A second reader's trials of lent pages, urgent output and decoding without Python, and why the test of a tree failed.
 - [Checking the waits of calls, and shuffles](checking-calls.md). A second reader's trials of deadlines by progress and of shuffles, and why two tight seeds were slow.
 - [Hundreds of machines](hundreds-of-machines.md). 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
 - [Safe mail, checked by an outsider](safe-mail-checked.md). Four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.

@@ -22,6 +22,7 @@
 - [The first round's figures](first-round-figures.md). Every series up to 84e6679.
 - [The harsher mix, with in-sync keepers](harsher-mix.md). Finding its plan again, and its runs with in-sync keepers.
 - [The numbered bugs](bug-list.md). A page for each that reviews of the code have found, and what the fixes cost.
+- [The promises, after lent pages and shedding](promises-after-lending.md). Twelve runs under faults, with long values, full stores and lost leaders: no breach, and one objection that was the load's.
 - [The promises, after pushes and learned backups](promises-after-pushes.md). Ten runs under faults, with steady consumers and streams, and no breach.
 - [The promises, after safe mail and moving backups](promises-after-safe-mail.md). Six runs under faults with no breach, what they left out, and a verdict on the judge of random histories of saves.
 - [The scripts of the first 111 bugs, run again](first-scripts.md). The scripts of the first 111 bugs, run again.

@@ -67,3 +67,22 @@ A digest serves where the value's id would not, when a model takes turns between
 | 1,000 | 17.1 | 3.6 | 1.05 |
 
 [Before](team-writer.md#figures), the first step of 300 ranks took 30 ms, and later ones twice as long as with 16. An item still lists a handle for each rank, which a reader fetches and skims.
+
+## On 32 quiet cores
+
+This is 4bd7be30, with `bench/compare/streams.py --period 0.15 --warm-up 1.5 --duration 4`: 16 ranks, and three rounds in turn. The cores waited 33, 14 and 19 s in all for the machine's host. SST's first run was the first on a new machine.
+
+| | fields | ms blocked, p50 | p99 | a copy's p50 | GB a second |
+| --- | --- | --- | --- | --- | --- |
+| SST | 3 | 71.2, 11.3, 14.3 | 125, 31, 31 | 8.5, 8.1, 8.5 | 2.33, 2.45, 2.30 |
+| Python | 3 | 6.3, 7.0, 8.6 | 18, 18, 25 | 7.8, 9.2, 9.1 | 9.52, 7.27, 7.33 |
+| asyncio | 3 | 6.3, 6.4, 7.2 | 27, 18, 21 | 8.8, 8.7, 8.9 | 5.96, 8.35, 8.77 |
+| C | 3 | 6.1, 6.3, 6.3 | 15, 16, 19 | 7.2, 7.5, 7.4 | 8.85, 8.25, 8.53 |
+| Fortran | 3 | 6.7, 6.2, 7.3 | 17, 16, 20 | 7.0, 7.1, 7.7 | 9.29, 9.01, 8.45 |
+| SST | 40 | 18.0, 18.8, 22.6 | 41, 30, 31 | 8.9, 8.9, 8.7 | 2.80, 2.41, 1.90 |
+| Python | 40 | 8.0, 9.1, 7.6 | 17, 19, 19 | 8.6, 9.2, 8.2 | 11.20, 9.90, 12.03 |
+| asyncio | 40 | 8.7, 6.9, 7.8 | 33, 24, 24 | 10.1, 9.0, 9.4 | 4.73, 7.46, 12.14 |
+| C | 40 | 8.8, 8.4, 9.4 | 18, 17, 21 | 7.5, 7.7, 7.6 | 10.51, 10.72, 11.42 |
+| Fortran | 40 | 8.4, 8.7, 8.8 | 20, 21, 22 | 7.3, 7.1, 7.2 | 11.91, 11.05, 10.57 |
+
+So what one rank on three busy cores suggested was wrong: with 16 ranks every language is blocked half as long as by SST, and every target is met by the median.

@@ -90,3 +90,6 @@ CPU seconds on two shared cores, one run each:
 | `six_rules` | 6.1 | 4.5 | 5.1 |
 
 So the allocator saves 15%, and the build 5% more, for two minutes of one core. No bound and no assertion changed.
+
+Two whole runs then took 12.6 and 12.2 minutes for the first stage, and about 31 and 30 in all. Other work shared the cores in both, so they do not show what this gained. The target of 25 minutes is missed.
+The second stage takes 9 minutes and the last 9, of which two tests of `moorings check` take 200 s. To even the second stage's lanes would gain a minute, and would run more tests with time limits at once, so we left it.

@@ -54,3 +54,7 @@ The test was wrong to need a machine that never stalls, and was replaced.
 
 It then passed 15 times with those stops, 20 times on one core, and 6 times on one core beside twelve busy loops. A stall of 3 s in a handshake would still fail it.
 It no longer notices a tree that is silent for 250 ms by its own fault, which is a matter of speed. The tests of chains keep the real patience, and passed 6 times with twelve such stops.
+
+## A second reading of the test of a tree
+
+It is stricter about the tree's shape, since it counts in tenths of a copy and all have joined before the source goes on. It no longer shows that the default patience of 250 ms keeps a tree together on a quiet machine, which the old one showed only by luck on a busy one.

@@ -152,3 +152,33 @@ Among the quickest 90% of exchanges, 92% of the time was in `put` and `fetch`. *
 - With a machine for each host, an exchange now takes what plain sockets take for two transfers, and its p99 is 1.1 times theirs. Both runs held the rate, although 4% of the time was stolen. The two builds did not run in turn, so some of that may be the links.
 - What stands in the way there is the second transfer, which a consumer that is picked at random makes unavoidable for a blocking put.
 - `steps` took 796 ms, against 680. That is 19 times the idle floor, against 23, which two clusters can't tell apart. Its limit is 500 ms at the median rate of a stream. A run has only ten steps, and we did not count how many puts had learned their backups.
+
+## One machine, with urgent output
+
+310d3401 and 77c6bc47 ran in turn, with `counts --duration 15` on 60 nodes and 32 AMD cores. The limit is the idle floor, 2.1 ms.
+
+| ms, in each of three runs | typical, before | after | p99, before | after |
+| --- | --- | --- | --- | --- |
+| the producer starts | 1.1, 0.5, 0.5 | 0.7, 0.5, 0.5 | 14, 3.2, 2.6 | 3.3, 4.5, 2.2 |
+| `put` | 14.2, 6.5, 6.4 | 7.7, 5.9, 5.4 | 43, 16, 16 | 20, 18, 13 |
+| the handle travels | 4.8, 2.2, 1.9 | 2.6, 2.1, 1.8 | 25, 9.2, 7.4 | 9.9, 8.3, 5.6 |
+| `fetch` | 1.6, 1.4, 1.5 | 1.2, 1.4, 1.3 | 12, 4.9, 5.2 | 5.9, 5.7, 4.5 |
+| **all** | **24.7, 11.6, 11.3** | **13.9, 11.0, 10.0** | **70, 29, 23** | **31, 35, 19** |
+| all, on 4 nodes | 8.4, 6.6, 5.6 | 6.3, 6.6, 4.8 | 18, 14, 9.0 | 12, 14, 8.3 |
+| plain sockets beside the load on 60 | | | 26, 11, 12 | 16, 15, 10 |
+| handoffs a second | **197,884**, 200,009, 199,842 | 199,685, 200,124, 199,887 | | |
+| time stolen by the machine's host | 2.3, 0.3, 0.5% | 1.2, 1.0, 0.1% | | |
+
+The typical exchange is 5 to 11% shorter in the quiet pairs. **The p99 shows no gain:** it follows the stolen time, in either build. The cores spent 57% in programs, 35% in the kernel and its interrupts, and 7% idle, and 34 to 38 of the 60 loops were waiting for one.
+
+**What stands in the way** is that the load fills the machine. In the quietest run plain sockets beside it had a p99 of 10 ms, so ours is twice theirs. Each way to shorten the queue for a core was measured:
+
+| trial | what it gained |
+| --- | --- |
+| [room ready ahead, and a word straight to the sending thread](../decisions/trips-of-a-put.md) | nothing |
+| leases, by subtracting their two trips from traces; not built | at most 10 to 14% of the typical exchange |
+| [datagrams, with no retransmission](../decisions/datagrams-and-rings.md) | 0.4 cores of the loops, and 5 to 10% |
+| an io_uring | it lost 17 to 25% |
+| [more or less priority for the nodes](../decisions/ordinary-python.md) | it more than doubled the wait |
+
+[Performance](../../docs/reference/performance.md) has the runs beside f7ed91f. Its workers still take one to two cores less than ours.

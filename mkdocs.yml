@@ -46,6 +46,8 @@ nav:
       - CHANGELOG.md
   - Operations:
       - docs/operations/cluster.md
+      - docs/operations/memory.md
+      - docs/operations/failures.md
       - docs/operations/watching.md
       - docs/operations/recovery.md
       - docs/operations/errors.md

@@ -1,6 +1,6 @@
 # Bug 1571: a suspension expels a host that had just lost the registry
 
-**How it showed.** A host lost etcd, and was stopped 2.8 s later. The others stopped 25.5 s after it, and all went on together. Its worker was expelled, though the hosts [may differ by 26 s](../../docs/operations/cluster.md#when-a-job-is-suspended). It breaks promise P61.
+**How it showed.** A host lost etcd, and was stopped 2.8 s later. The others stopped 25.5 s after it, and all went on together. Its worker was expelled, though the hosts [may differ by 26 s](../../docs/operations/failures.md#when-a-job-is-suspended). It breaks promise P61.
 
 **Found by.** A tester of the second attempt at [bug 863](863-a-pause-that-begins-with-a-long-outage.md). That attempt widened it to outages of all the hosts, and was undone. The root is older.
 

@@ -21,7 +21,7 @@ The second fix makes that version 20, and the answer a list in wire version 33. 
 If the node was stopped for under 30 s of it, they also wait for every peer's answer, or a second. A call with a shorter `timeout` raises `Unavailable`, or a fetch `Timeout`, even in a job that was suspended ([bug 1572](1572-a-short-fetch-after-a-suspension.md)).
 
 **Given up** where no other host runs on. Say that a worker stops at 0 s, all the nodes at 12 s, and that these go on at 22 s and the worker at 35 s. That is a pause of 35 s, which must not be survived.
-It is also a job that is suspended, and whose processes [stop and go on within 26 s of each other](../../docs/operations/cluster.md#when-a-job-is-suspended), which must lose nothing. The error stays on the side of the living worker.
+It is also a job that is suspended, and whose processes [stop and go on within 26 s of each other](../../docs/operations/failures.md#when-a-job-is-suspended), which must lose nothing. The error stays on the side of the living worker.
 
 So it does if no host that ran on can answer, as when it has died or is cut off. To the node that is the same as a host that is still suspended.
 

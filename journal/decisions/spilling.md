@@ -6,7 +6,7 @@ summary: "Files with no name, past the page cache, and the figures beside Ray."
 # Spilling
 
 A store that was full refused puts, where Ray and Dask spill. A job whose live data peaks above its memory once an hour had to be given that memory all day.
-[The guide](../../docs/operations/cluster.md#spilling-to-disk) says what was built, and [Unreadable copies](unreadable-copies.md) has the protocol's part.
+[The guide](../../docs/operations/memory.md#spilling-to-disk) says what was built, and [Unreadable copies](unreadable-copies.md) has the protocol's part.
 
 ## The files
 

@@ -31,7 +31,7 @@ A producer that sent to two hosts in turn, with random sizes from 4 KB to 4 MiB,
 
 ## The documents
 
-Only the fine print said that learned backups change the odds of loss, and it gave no figure. [The manual](../../docs/operations/cluster.md#when-two-hosts-die-at-once) now has them, and the promises and the limits point there.
+Only the fine print said that learned backups change the odds of loss, and it gave no figure. [The manual](../../docs/operations/failures.md#when-two-hosts-die-at-once) now has them, and the promises and the limits point there.
 
 ## The tests
 

@@ -54,7 +54,7 @@ The checker caught all of 19 errors that were planted in the record of 55916. It
 ## Has a promise narrowed?
 
 Since 1e54caf3, one sentence of [the promises](../../docs/reference/promises.md) has changed. A call with no timeout now fails after 45 s *with no progress*, so a slow one waits where it used to fail.
-Promise 1 has the same words, but [two deaths at once](../../docs/operations/cluster.md#when-two-hosts-die-at-once), which it never covered, are now likelier to lose something.
+Promise 1 has the same words, but [two deaths at once](../../docs/operations/failures.md#when-two-hosts-die-at-once), which it never covered, are now likelier to lose something.
 
 ## Not checked
 

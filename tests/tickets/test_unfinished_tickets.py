@@ -268,13 +268,13 @@ class Hook:
 @pytest.mark.slow
 def test_an_open_ticket_outlasts_a_node_that_is_expelled_in_its_load(start, connect):
     scene = Scene(start, connect)
-    loader, neighbour = connect(scene.home), connect(scene.home)
+    loader = connect(scene.home)
 
     def expel():
         with paused(scene.home.pid):
             command("expel", scene.home.id, node=scene.owner)
-        with pytest.raises(moorings.Expelled):
-            neighbour.recv(timeout=30)
+        # A node tells its workers one by one, so no other worker's word will do.
+        eventually(lambda: not loader.alive, 30)
 
     with scene.saved.handle as handle:
         ticket = scene.writer.dumps([handle, Hook(expel)])

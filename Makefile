@@ -163,6 +163,10 @@ test-heavy:
 test-package:
 	$(call pytest,heavy and builds)
 
+# The quick tests of one folder, as in `make test-puts`.
+test-%: build library .venv/requirements-test.txt
+	$(PYTEST) tests/$* $(SIDE_BY_SIDE) -m "not slow and not heavy"
+
 # Without a second Python, the tests that need it say that they were left out. With CI=true they fail.
 .tools/other-python/requirements.txt: pyproject.toml | $(BIN)/python
 	-scripts/install-other-python

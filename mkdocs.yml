@@ -54,7 +54,18 @@ nav:
       - docs/operations/security.md
   - Internals:
       - docs/internals/architecture.md
+      - docs/internals/walkthrough.md
+      - docs/internals/node.md
       - docs/internals/protocol.md
+      - docs/internals/listing.md
+      - docs/internals/keepers.md
+      - docs/internals/placement.md
+      - docs/internals/messages.md
+      - docs/internals/tickets.md
+      - docs/internals/names-and-streams.md
+      - docs/internals/log.md
+      - docs/internals/membership.md
+      - docs/internals/bounds.md
       - docs/internals/fine-print.md
       - docs/internals/save-format.md
       - docs/internals/glossary.md

@@ -45,3 +45,16 @@ no longer excuses a missing entry. One planted flaw, `NoEpoch`, was no longer ca
 A test that counts workers failed once, with one too many, and passed 120 times alone. I first suspected that a killed worker had gone unnoticed, but its values had been freed.
 A stand-in that is let go of keeps trying to spend its ticket. If its cluster had ended and the process joined another, it started a pools' worker there, which stayed.
 Plain pickles now give stand-ins too, which made that likelier. None is started in another cluster.
+
+## The rules in detail
+
+[The manual](../../docs/internals/tickets.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+- A load that finds a value freed raises `HandleExpired`. One that finds a value lost raises `ValueLost`, which comes first, unless the value is
+  only in a nest or this host can fetch it. Either way the ticket can never be loaded, so its node ends it.
+- A node repeats an `End` until it is answered, though its worker goes, the group is down, or the host is expelled and returns. If the node dies first, another worker of the same process repeats the cancel.
+- Saying that a value is gone waits for the followers, since one may have taken over and still have it. A yes that changes nothing
+  waits only until the keepers have the inventory, since before that one may have obeyed an earlier owner's `Free`.
+  It does not wait at all for a value of an edition that the owner's table still has: whoever ends that speaks in a view that no earlier owner acts in.
+- The save of an open or published ticket is answered only when `copies` keepers can read each of its values, or all that there are hosts for, and at least two.
+  Once every other host has been found full, an open one does with the keepers that are left, and is refused if that is one.

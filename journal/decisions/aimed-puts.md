@@ -107,3 +107,14 @@ Still so:
 - An aimed group stays while its two hosts do. Among 600 hosts each has six, and a seventh consumer only ever gets a spare copy.
 - A share is not taken back when the cluster grows, so one that grows from 60 hosts to 600 while all aim can have about 13,000 aimed groups. That is reckoned, and was not run.
 - If the first member answers but can't write the view, each step of an aimed group's repair waits 500 ms and then races.
+
+## The rules in detail
+
+[The manual](../../docs/internals/placement.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A put may be **aimed** at the hosts that will fetch it. It then prefers a group that one of them keeps, so one transfer both saves and delivers.
+If there is none, its node asks the view for an **aimed group** for next time, unless that would put the backup in its own rack. A node opens
+at most 64 of those, and no more than its share of 4,096 among the members of the moment. Any consumer that is not a keeper is told to **expect** the value, and pulls a spare copy. That stays until a holder there
+lets go, the owner frees the value or is expelled, or the room is needed. Nothing relies on it.
+An owner may also **push** a saved value, by telling the host that it is about to send the handle to that it should expect the value. That host says `Fetching` if the copy is used.
+Each such fetch earns the line of code that made the put four pushes, up to 16. A value of over 256 KiB is pushed only if puts have lately been saved quickly enough to move it in 8 ms.

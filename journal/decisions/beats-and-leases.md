@@ -9,7 +9,7 @@ summary: "One clock that stands still with the job, and four rules that the old 
 until `silence.rs` kept three counts for each peer and `membership.rs` had 791 lines. Four bugs were still open: [59](../bugs/059-stranded-worker-keeps-its-handles.md), [109](../bugs/109-pause-of-over-30-seconds.md),
 [863](../bugs/863-a-pause-that-begins-with-a-long-outage.md) and [1571](../bugs/1571-a-suspension-just-after-a-cut.md). All came from one lack: no clock that everybody shares, and that stands still when the job does.
 
-**The choice.** The leader appends a beat twice a second, with the renewals that it has heard and a cluster time. [The protocol](../../docs/internals/protocol.md#membership) has the rules. The old scenes were ported first, and these are their figures,
+**The choice.** The leader appends a beat twice a second, with the renewals that it has heard and a cluster time. [The protocol](../../docs/internals/membership.md) has the rules. The old scenes were ported first, and these are their figures,
 with five real hosts, a real table and sequencer, steps of 25 ms and 20 phases of the beat:
 
 | fault | survived up to | expelled from |
@@ -46,3 +46,24 @@ Members all try a doubted node, and not a sample of them, since each needs its o
 A joiner would wait for a gathering and a beat, 1.25 s. A renewal from a node with no lease now hurries the beat, and a gathering ends once all are heard. Ending it then in every case looked right, and is not:
 a paused arbiter finds each host's oldest renewal first, and would lose its own pause from cluster time. So it ends early only if the reports have caught up with the leader's clock, or nobody has had a lease yet.
 Three nodes start in about 0.1 s.
+
+## The rules in detail
+
+[The manual](../../docs/internals/membership.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A beat adds its **step**, the time since the last but at most 3 s, to the **silence** of those that it missed. After 1.5 s of missed beats a node has **lapsed**. At 31.5 s of silence it is **marked**:
+no later beat gives it a lease, and the next view expels it. The count began after its last renewal was sent, so the lease has run out first. This needs clocks that run at nearly the same rate, but not
+clocks that agree. Silences are in the table, so a new leader inherits them.
+
+A beat also has the **cluster time**. Each renewal reports the time of the last beat, plus how long its sender has run since. Cluster time advances by the leader's clock, but to at most 1 s past the
+highest report. So it runs through elections, and stands still while a whole job is suspended. A step is never longer than that advance.
+
+| the danger | the rule |
+| --- | --- |
+| A leader blames others for its own outage. | After an election, or 1.25 s with no beat, it **gathers** renewals for 750 ms, or until it has them all but a silent last leader's. It marks nobody for 3 s more. |
+| An overloaded leader expels hosts that hear each other. | While most members have lapsed, the silence of one that a member still reaches stays at 1.5 s. |
+| A host that only the log hears holds up every barrier. | It is **stranded** once most members hear most others, and all of those doubt it. Until one of them reaches it, beats add to its silence and give it no lease. |
+
+- It has woken from a stop of 29.75 s, and cluster time advanced by over 28 s in that. It has no lease until a beat tells which.
+- Its silence has reached 29 s, without its own stops and the steps of gathering beats. The table keeps the last that has ended. So a cut of 30 s always expels while there is a leader, and one of 27 s never does.
+- It has been stranded for 28 s, and no member has answered it for 30.5 s.

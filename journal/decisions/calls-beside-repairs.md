@@ -47,3 +47,14 @@ A repair that has no room, or whose newcomer gets no bytes, holds up nobody. A d
 
 - The load of an open or addressed ticket, or of a stream's item, still waits for the repair.
 - With three copies a repair may pull from a backup, and only those that share an owner or a newcomer count as sharing a link.
+
+## The rules in detail
+
+[The manual](../../docs/internals/placement.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A host sees its own pulls. Once a second it tells each owner which of its puts and long bodies it has **pulled** more of, if those have taken over a second, and how many owners share its link.
+Puts go round a backup that three times as many hosts are sending to as their own host is sending to.
+
+Once a second, too, a host whose call has asked about a group that is being repaired tells the newcomer that it **awaits** that group. The newcomer pulls such groups first, the smallest first, and answers while they move.
+It also tells the newcomers of groups with the same owner. Repairs that share a link with an awaited one then stop their pulls, once, and rest for 10 s. After that they pull for an eighth of the time, until it is done. A drain gives way to nothing.
+It does not answer for a group that it has been too full for, since full hosts take turns for ever.

@@ -75,3 +75,14 @@ But the judge counts the 2 s from the commit of the last beat that heard it, whi
 - `recover --without` of killed nodes is now refused until they are restarted, or it is forced.
 - A wrongly named host that had applied one lost beat used to come back with its copies. Now they must be salvaged and loaded, and handles to them are lost.
 - With `--force`, two clusters can still answer at once. Nothing can prevent that: see 3270.
+
+## The rules in detail
+
+[The manual](../../docs/internals/log.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A verdict wrongs a host that is declared dead while it runs, or that has applied entries which a forced recovery lost. The second kind waits for the acceptance, ends its membership, and takes the new generation's table. Either keeps the table that it had, for a salvage.
+Its copies never count again. It is **frozen** while it has values of a group that is lost, or has no other keeper that is a member and renews its lease. If lost views changed the group, that keeper must be one in both tables, since a keeper that was replaced has missed puts and tickets.
+If a lost entry was about names, it is also frozen while it has values in the groups of a name that differs in the two tables, since the other keepers may have freed those.
+
+A frozen host asks for no join, and tells the leader that it is frozen. Once no such group has been left for 3 s, it joins again without its copies. If the view still counts on its store, it first has that struck, by its old id.
+A join names its sender's last id, and is void once that has been declared dead, so a host always judges its copies before a view can make it discard them.

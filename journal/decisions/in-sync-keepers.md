@@ -21,7 +21,7 @@ Such an owner has to rebuild the group from whoever comes back, and judge whom t
 | No return, and three copies | The smallest. | A cut of minutes destroys saved data. Not built. |
 | **Only an in-sync keeper may own, and holders hold nests** | Nothing is ever rebuilt, so nobody is judged. | [Nests cost a handoff for each value](nests.md). A group can be down. Ticket calls wait for a repair. |
 
-The rules are in [the protocol](../../docs/internals/protocol.md#keepers). There are now 21 kinds of message.
+The rules are in [the protocol](../../docs/internals/keepers.md). There are now 21 kinds of message.
 
 ## Where the code differs from the first sketch
 

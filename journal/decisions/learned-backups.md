@@ -116,3 +116,12 @@ Against the workers, the nodes lost about 3% with random consumers. Each put sea
 The target is 3 GB a second, so **plain puts of 1 MB miss it.** Such a host is not learned, on purpose. We infer that each of its ranks waits out one pull after another, which a push with the message should hide.
 That showed a fault in our first rule: a host that many fed said nothing at all, and pushes are earned by the same message. It now speaks, and asks not to be guessed at.
 On four cores, where the feeders' own work is the limit, plain puts then had 72% of the rate of aimed ones, against 57% in an earlier build, in one run each. It has not been timed again on 32.
+
+## The rules in detail
+
+[The manual](../../docs/internals/placement.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A plain put of 4 KB or more is placed by a **guess**. A host that must pull a value for a fetch tells the owner that it is `Fetching`. The owner remembers each worker's last 64 values of up to 32 KB,
+and its last 64 longer ones, and looks in each series for a period of up to 16. The host that fetched a period ago becomes the backup, if it is as good as any other by the rules above, and is not shunned.
+When a guess keeps proving right, the owner asks for an aimed group, for up to six hosts. No spare copy is sent on a guess, so a wrong one moves no extra bytes.
+A guess may leave a host with no more of the owner's bytes than a quarter of that store, divided among the owners that use it. A host that takes in over three times what it puts, from more than four hosts, asks in that message not to be guessed at.

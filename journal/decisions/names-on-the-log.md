@@ -79,3 +79,14 @@ The simulator does not run names.
 
 Three of the new scenes failed at first, each by a wrong guess of the test's. Two looked a name up while its keeper was still absent, or might have been alive, which waits by design.
 The third expected paused hosts to go on without a recovery that had left them out. They had applied nothing beyond it, so they rightly joined it.
+
+## The rules in detail
+
+[The manual](../../docs/internals/names-and-streams.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+- A claim first reads the table, so one that finds no leader changes nothing. It names the holder that it saw, and fails if another has the name by then. So one that is held up takes nothing from a later one.
+- Without `replace`, it names a holder only if that one's node says that it has gone. It waits a second for that.
+- A take-over can't be called back once it has been sent. Its caller waits 2 s past its timeout, and then says that the outcome is unknown. If it lands later, the name is released at once.
+- A worker remembers the holders that it has found, and its node tells it when one loses its name. It may go by them for a second from the start of its node's last completed read, on a clock that counts pauses.
+  A node reads every 400 ms while any name that it has looked for is held. Nobody is told that a name is vacant without a new read.
+- A call that waits for a name, of either kind, sleeps until its node applies the entry.

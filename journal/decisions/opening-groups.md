@@ -23,7 +23,7 @@ Only the last was built.
 | Ids that the view gives to an owner, whose keepers only the keepers know | A holder could fetch only from the owner. If that died, nobody could ever call the group lost. |
 | **The owner opens it, word of it goes ahead of each handle, and anyone has it recorded** | Chosen. It costs nothing until it is used, and works for any number of dead hosts and of copies. |
 
-[The protocol](../../docs/internals/protocol.md#without-the-log) has the rules. A node adds such a group to its own copy of the view, so no other part has a second form for it.
+[The protocol](../../docs/internals/placement.md#without-the-log) has the rules. A node adds such a group to its own copy of the view, so no other part has a second form for it.
 
 With a leader a put still asks the log, since a group that the view has from the start has none of the limits below.
 
@@ -69,3 +69,17 @@ We built that, with opening turned off, and ran it in turn with four groups and 
 
 Backups go to another rack, so with two racks all of a host's groups die together, however many it has. One of two racks must also hold most of the voters, so its loss stops the log at the same moment.
 That is a common layout, and the guide says that puts go on without a leader. The promise would narrow, so the mechanism stays. `test_with_no_leader_a_put_goes_round_any_number_of_dead_backups` fails without it too.
+
+## The rules in detail
+
+[The manual](../../docs/internals/placement.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+If a put needs another group and no beat has come for 750 ms, its node probes four members at a time, and opens a group by itself, with those that answer. An empty group is in sync, so nobody need agree.
+Each member gets 32 ids for that when it joins. The group is **unrecorded** until a view has it, and a node that hears of it adds it to its own view.
+
+- It never changes. Only its opener may own it, and nothing is confirmed without every keeper. So its record is true however late that comes.
+- A node sends `Opened` ahead of any handle or message of it, on the same link. One that meets it in a ticket asks the opener and the ticket's maker.
+- Every host that has heard of it asks for the record, and keeps that and its copies through an expulsion. The record gives each store the place that it would have had, and is a barrier if the opener has gone.
+- The opener may have missed a drain. So a node whose drain has finished confirms no put in such a group, and the put goes round it.
+- Only its keepers may know of it. So a ready line waits for a silent member that the log last heard within 1 s of this host's former process, and warns if that is expelled. A group can be unknown only if as many members are silent as it has backups.
+  It warns at once of any other member that neither it nor the log hears. So it does of a **stray**: a node that was expelled, has not been declared dead, and at whose address none has joined since. The table lists those.

@@ -63,3 +63,13 @@ We took it, since such a job has no memory for a full host's fetches either, and
 - Nodes that are started by hand on one machine each see the same free memory, and may take it at once. Those of a `LocalCluster` [share it](../bugs/5272-nodes-count-the-same-free-memory.md).
 - A job that no cgroup measures is taken to need a quarter of its memory for its programs.
 - `irreplaceable` still asks whether the copies fit within `--memory`, so it now warns of some losses that an overdraft would repair.
+
+## The rules in detail
+
+[The manual](../../docs/internals/placement.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A host that is laden, overdrawn or has a put waiting **moves** groups away. It asks up to twenty others how full they are, always the same sixteen and the four newest, and offers one group to the emptiest.
+That host takes one offer at a time, and only if it stays less full than the giver was. It then asks the owner to put it in the giver's place, by an ordinary repair. So each move evens two stores out, and moves come to an end.
+Backups go first. Once a put has waited for 1 s, its host also **sheds** the groups that it has filled itself, if over an eighth of their bytes is in values that none of its workers holds. Another keeper then owns them. Their taker, and the hosts that were asked taken together, must stay under half full, or seven eighths once a put has waited for 10 s.
+Neither host begins a move while it gives or gets a repair, and none leaves a group in one rack. A repair that can't even overdraw its newcomer counts as kept there, and keeps its turn for up to 3 s while other groups leave, but only once on each host.
+If it still has no room, and the hosts' rooms add up to its size, its owner **shuffles**: it has one host after another move any group to any host with room, until one has room for the repair. It stops after 128 such moves.

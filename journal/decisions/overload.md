@@ -98,3 +98,15 @@ Among 70 hosts, with packets really dropped, a detour still took 1.3 s, and a me
 - Beyond a mesh a search tries two thirds, and vain ones come every 6 s. So a third that few members could be is found slowly.
 - Beyond a mesh, each host finds a slow one for itself, and a broadcast is not warned of it.
 - `status`, a rejoin and a shut-off host's notice still go from one to all, so `stats()` on every host at once takes a handshake for each pair, and a link for each late answer. 256 nodes on eight cores then needed 48 s to come to rest, and expelled nobody. No link is closed for being idle.
+
+## The rules in detail
+
+[The manual](../../docs/internals/membership.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+Beyond a mesh, overload makes every member a suspect at once, so nothing that a node does about one grows with the cluster:
+
+- A suspect is tried by those that probe it anyway. While it renews, 8 more do for each that doubts it, so a true doubt soon brings them all. But no node turns to more than two a second.
+  The rest call a lapsed node unheard on its neighbours' word. If none speaks for 4 s, 16 others that the leader hears try it. So they do after 15 s if most members have lapsed.
+- While most of a node's peers take over 0.5 s to answer, twice running, each gets four times that as **slack** before it is unheard. One that has lapsed gets at most 2 s.
+- Redials share a budget: eight a second for lapsed peers, and one in 4 s for peers whose kernels still acknowledge packets. Vain probes for detours get one in 2 s.
+- A node looks for a wall before four members, and not all. It tells nobody that it has found a peer slow.

@@ -44,3 +44,15 @@ An owner can't simply drop its backup. It might be told to stop while that step 
 - Backups that were there already didn't move, so a host could get `StoreFull` beside emptier ones. [They do now](overdrafts-and-moves.md).
 - A group that fits nowhere is lost whole, though part of it would fit.
 - A drained host is not used, even for last copies. Its operator has been told that it can be switched off.
+
+## The rules in detail
+
+[The manual](../../docs/internals/placement.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A host is **laden** once its own puts have one part in `copies` of its store, or other hosts' values have the rest. It tells the owners of its groups. Puts, even aimed ones, and repairs then prefer other backups, though racks and speed come first.
+An owner whose groups all have a laden backup opens another, up to those twelve. One whose newcomer is full asks all the other hosts for their room, and tries first those that have enough.
+Puts wait up to 1 s for such a new group. Those of up to a thousandth of the owner's store don't, until they add up to a sixty-fourth of it.
+A backup that has no room for a long value, but has spares, says so only if it still has none after they have made way. If it finds room later, the put makes no further attempt unless that one stalls.
+
+A group is repaired whole, so it must fit in one host's spare room. In a cluster of N hosts, an owner fills one only to 1/(2N) of its store, which is taken as no more than 1/16 and no less than 1/64. Above 16 MiB, it also keeps one to a quarter of what its open groups have.
+Once it is half full, and unless it is short of keepers, the owner opens a **twin**, with the same keepers, and goes on there. No put waits for a twin, or hedges to one.

@@ -9,7 +9,7 @@ summary: "A record and a ticket that can't change in one step, a fence with no t
 
 An ensemble that restarted its members had to keep its checkpoints in one worker, whose death ended the run. An open ticket outlives every worker, but one load
 spends it, and nobody can find it. So a name needs two things that can't change in one step: a record in the registry, and a hold at the keepers.
-[The protocol](../../docs/internals/protocol.md#under-a-published-name) has the steps. The options below were weighed on paper, and only the chosen ones were built: they differ in what can go wrong.
+[The protocol](../../docs/internals/names-and-streams.md#published-names) has the steps. The options below were weighed on paper, and only the chosen ones were built: they differ in what can go wrong.
 
 ## Where the object lies
 
@@ -107,3 +107,21 @@ The last eight runs had 19,000 changes and 17,000 lookups, and no finding about 
 in a `flush` or a `loads` that timed out, and at that light load no later message showed that it had arrived.
 
 To see that the checks can fail, we built a node with no sweep, no waiting for an outrun reader, and no voiding by readers. Six tests of `tests/names/test_published.py` failed, at least one for each, and the checker found the leak.
+
+## The rules in detail
+
+[The manual](../../docs/internals/names-and-streams.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+An `unpublish` is one entry in place of steps 1 to 4. It is sent only once a leader has answered a read.
+
+- **No edition is ever ended.** Anybody may end a discard, and only its own node an intent. An expelled node's commit is stale, so it can't install a dead ticket.
+- **A worker that has lost its name is fenced.** Applying its commit, or its `unpublish`, checks that it still has the name.
+- **A keeper acts only on what it has applied.** Before steps 2 and 5, the node asks the ticket's keepers to say when they have applied the entry that calls for it. So whichever hosts survive,
+  a recovery has every entry that they acted on. The wait is at the sender, so that it holds up no mail on the link.
+- Several intents can stand at once, so a paused publisher holds up nobody.
+- The first member **sweeps** every 2 s while there are discards, and ends any that it has found twice. Its messages carry its view, so an owner has cut
+  an expelled node off before it ends that node's ticket.
+- A lookup that has been outrun for 50 ms, or took 100 ms to read the log, asks, by an entry that changes nothing, that step 5 be put off for that name. That is for several times as long as it has taken, up to 4 s.
+- A save lists the editions at one index, and reads each as a lookup does. If one has gone, it lists them again and reads only those that have changed. It asks for that delay for every name.
+- A load's names are a **set**. Each waits after step 2, and one entry commits them all, or none if an intent is gone. The sweep ends what they displace.
+- While the table is in doubt, applying an intent, a commit or an `unpublish` changes nothing, and no read is answered.

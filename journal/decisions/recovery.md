@@ -58,3 +58,27 @@ uncommitted entries under the old generation's name. So it takes all of them in 
   a survivor that the table names. With none, no value is left either.
 - **The judge was wrong about the first seeds that showed two children.** In the two that were traced, every node of the first child had died, and the second was in doubt,
   which is all that any design can do. The judge now allows a second child only if it is in doubt and no node of the first lives.
+
+## The rules in detail
+
+[The manual](../../docs/internals/log.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+If most voters are gone for good, a recovery begins a new **generation** of the log. Every packet names its cluster, and its last eight generations with where each forked. It names more, up to 4,096, for a node that is further behind. The node that runs the recovery:
+
+1. Asks every member, absent keeper and arbiter for 3 s. It refuses, and changes nothing, if there is a leader, a node named in `--without` answers, no node that the table names is left, or going on is neither safe nor forced.
+2. **Seals** them. A sealed voter never votes again under that id. A sealed node takes no more entries from those that were found dead, nor from any node without a leader. A later attempt overrides an earlier one, and must hear from whoever made that.
+3. Catches up with the longest applied log.
+4. If the sealed voters meet every majority of each voter set that is in force or pending, and whoever sealed them before answers, the recovery is **whole**, and it adopts the rest of their most up-to-date log. Otherwise it adopts nothing more, since that might contradict what a follower has applied.
+5. Begins the generation as its only voter. The leader then picks others as usual.
+
+A recovery is **safe** if everyone answers or is proven dead. It is also safe if it is whole, and the voters that do neither are fewer than half of each set. Nobody else can then go on, or has applied an entry that is lost.
+With `--force`, those that `--without` names count as dead. A host that joined in lost entries is in no table, so each voter keeps the last 16 members in a file, and its successor has them asked too.
+
+A whole recovery loses nothing, and needs only the voters. A voter with no leader tries one each second. That goes ahead only if no election could, and every voter answers or is proven dead:
+another process answers from the same port of the same machine, since the same boot. So one of two hosts goes on once the other is restarted.
+A recovery is never safe or whole once its node has heard of a later generation. Voters call every second on those that a recovery left out, and one that nobody asked for waits 1.75 s after a proof of death, so that such a call can come.
+An answer to a survey also tells of one, if its sender knows of it, or its predecessor did: a file beside the socket has the generations in which voters were left behind.
+If an attempt is interrupted and the voters return, the leader gives those that were sealed new ids, or else they recover by themselves.
+
+Any other recovery loses only entries that no survivor had applied, and skips the ids that those may have given out. Unless every host answered, a program may have heard of them, so the table is **in doubt** until `moorings recover --accept`.
+A node that was left out follows the new generation if it had applied nothing beyond the fork. Generations that are not on one line refuse each other.

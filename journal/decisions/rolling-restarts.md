@@ -36,3 +36,11 @@ The cause was another: a join had opened a group between the two dead members. A
 - A script that does not wait for the line, as with a plain `systemctl restart` in a loop, still loses values. So does one that ignores a `warning`.
 - Bug 1702, [all nodes restarted at once](../runs/reading-the-log.md#what-is-left-of-1702). A newcomer can be taken in by a node that is stopped a moment later. It can't tell that from a cluster whose voters are cut off and hold values, so it must not forget that cluster by itself.
   It prints no ready line unless the voters had settled, nothing is lost, and `init` names the ways out. It is left so.
+
+## The rules in detail
+
+[The manual](../../docs/internals/keepers.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A node that has started prints its **ready line** once it is settled and no repair is left. It asks every member what it keeps with too few copies, leaving out the members that don't answer,
+and asks again until none has anything that another host could take. All the answers of a round must be from one barrier. It gives up, and says so, once no member's repairs have had a byte for 45 s.
+Beyond a mesh, if no member has ever left, has been missed for 8 s, or says in its renewals that a keeper lacks a value, it asks nobody, and waits until every member has renewed its lease four times.

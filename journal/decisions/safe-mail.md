@@ -9,7 +9,7 @@ summary: "How a sender knows that a second host has its mail, who the deputy is,
 They also took a bystander's room ([3953](../bugs/3953-a-forwarded-body-takes-a-bystanders-room.md)), and any silent neighbour delayed `PeerGone` ([3991](../bugs/3991-a-silent-deputy-delays-peer-gone.md)).
 The six have one cause. The sender never knew whether a second host had its mail, so it could not wait when none did.
 
-**The rule.** Each link knows how much of its mail is safe. Senders wait only for what is not. [The protocol](../../docs/internals/protocol.md#deputies) has the details.
+**The rule.** Each link knows how much of its mail is safe. Senders wait only for what is not. [The protocol](../../docs/internals/messages.md#deputies) has the details.
 
 ## Long bodies
 
@@ -106,3 +106,22 @@ On 88f1d938, after the checks of the new rules, six paused in one rack gave 834,
 - Bug 3991, for a deputy that has mail of that sender's host for that receiver's.
 - A deputy that is lost after its sender, and before it has forwarded, takes the mail with it. That is two hosts, as for a value.
 - `PeerGone` for a sender whose deputy was named only after its expulsion comes at once, and the forwards are dropped. That mail had never been called safe.
+
+## The rules in detail
+
+[The manual](../../docs/internals/messages.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+| rule | why |
+| --- | --- |
+| A peer whose mail is 750 ms old is asked to answer at once. It is silent if it has done nothing 500 ms later, or is doubted. These times leave out the node's own pauses. | No message is added while all is well, whatever the window. |
+| The sender **deposits** all that a silent peer may lack with one member that stays, answers and has room, in another rack if it can. The handles are ordinary handoffs. | The six rules then hold its values through the sender's expulsion. |
+| Each deposit says how much room all of that mail takes. The deputy reserves so much of its allowance, or refuses, and evicts nothing. | A deputy that can't take everything wastes no room on a part. |
+| A deputy that refuses or falls silent is replaced by one that gets everything. It is released once that is safe. | Each deputy's deposits are enough by themselves. |
+| A deputy that is drained or stopping takes no more, and goes only once it has nothing. | Its sender may have died, and not yet be expelled. |
+| The deputy asks the view to name it for that pair of hosts, under a new serial each time, for as long as it has their mail. | It does so even if the sender has died. A view that is about to forget the last naming makes nothing safe. |
+| Senders are throttled while over 4 MiB of a link's mail is unsafe, or any is 2 s old and a deputy could be named. | What a death can take is bounded, and nobody waits for a silent host while a deputy has room. |
+| A node that doubts most members deposits nothing. | The fault may be its own, or an overload that deposits would add to. |
+| A deputy **forwards** a node's deposits as it installs that node's expulsion, and stays named until the receiver has answered. The receiver counts each peer's mail, and takes only the next. | Once, in order, and with no gap, even if the receiver skips views. |
+| A node that installs an expulsion waits for the deputies that the view names for that sender and itself. Until they have finished, the sender's workers are not exhausted, its puts are not void, and its long bodies stay. | A host with no deposits holds nobody up. |
+| A worker whose own node said that it had gone, and whose puts have ended, needs no such wait. | That word came behind all its messages. |
+| The wait ends after `expel_after`, and later forwards are dropped. | A deputy that only this node can't hear is never expelled. |

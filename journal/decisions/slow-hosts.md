@@ -167,3 +167,20 @@ So each proxy attaches a socket filter of four instructions, which drops real pa
 
 Its values were of at most 1 MB, and fetched by up to three workers at random times, so hosts seldom passed one on. `--broadcasts` has every host fetch 1, 6 or 32 MB at once.
 With `lossy`, `slow` and `starve` in turn, two runs of 130 s had 62 and 72 broadcasts, the second on two cores. Every promise held, and no fault was allowed to explain anything.
+
+## The rules in detail
+
+[The manual](../../docs/internals/placement.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+Each node has up to three open groups with different backups, in other racks where it can. If a
+backup is full or unreachable, has closed its link, or has saved nothing for 100 ms plus the time to send the value at 25 MB/s,
+the put **hedges**: it tries another group as well, under another id. The first attempt to be saved
+wins, and the others are freed like any value that nobody holds. Each hedge but the first also allows twice the longest that a save has lately taken.
+If a put has tried every group, its node asks the view for one more, unless twelve of them have keepers that all answer. It first **hails** the backups on their links, and gives 2 s more to one that answers and has room.
+
+From 8 MiB, that time is judged differently. The backup says every 100 ms that it is `Pulling`, unless it has heard nothing from the owner
+for 2 s. The put hedges after 400 ms with neither that nor a `Kept`, or once a backup that has had no trial has saved nothing for as long as all of the owner's unsaved puts would take at 5 MB/s.
+The backup of a shorter put says `Pulling` too, while its bytes are trickling in.
+
+The driver says which peers have stalled, and which have lost a **trial** of speed against another and so are **slow**. For a while, puts **shun** a backup
+that has stalled, if all else is equal. They hedge at once round one that is slow, and an owner replaces a slow newcomer. No rule about keepers depends on any of this.

@@ -58,3 +58,13 @@ To make them one for real, a drain would have to give up by the stop's count of 
 - One heir is enough, so a value has one copy until it is repaired, as after any stop.
 - A keeper that lacks one value of a group is no heir, even if the stopping node lacks it too. That stop may wait and fail without need.
 - `moorings drain` still judges by the view alone: it ends when no group names its host. A drain asked for while the log was paused, before a put in a group that no view had yet, lost nothing in four tries.
+
+## The rules in detail
+
+[The manual](../../docs/internals/keepers.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A node that is **stopping** expels its workers, and asks its fellow keepers which groups they are **heirs** to: they keep them, lack nothing of them, and are neither stopping nor draining.
+While a group in which it keeps anything has no heir that answers, it has itself drained. It confirms no inventory as a newcomer. Once every group has an heir, it gives up its vote and says goodbye.
+
+If all the keepers that answer are stopping, and every other host has had no room, the owner **presses** its newcomer, and lets it overdraw. That host is then **crowded**: it leaves every other repair, and **yields** enough groups in which it is a keeper, if that would make room.
+It yields one as it would stop: it ceases to be an heir to it, and drops itself only if another keeper then says that it is one. This is the only step that leaves a group short of keepers.

@@ -76,3 +76,14 @@ The intent's entry began a round of the feed, and the append's had to wait for t
 - Noting a writer's next intent along with its last append, which would save a round of the log and of the keepers.
 - One entry for a `done` and the next read. The read must then be known to follow.
 - Feeding a busy stream's entries only to the nodes that have a party. Today every host pays for every item.
+
+## The rules in detail
+
+[The manual](../../docs/internals/names-and-streams.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+- **Whoever must wait stands in line in the table.** The entry that makes room, or brings an item, gives the first in line its answer. Its node reads that from the table, so a snapshot loses none. The node that caused the answer asks that one to catch up, so that it need not wait for the feed. An item that has waited is confirmed by step 4 only then.
+- **A loan keeps its item,** so a reader can hold the values one by one, as it needs them. A reader with no cursor has a loan too, which takes none of the stream's room.
+- **An item that ends becomes a discard.** The node whose operation caused that ends it, together with any others of the last 20 ms. The sweep ends the rest.
+- **The table hears of each death.** A worker's node logs its going after all that it has submitted for it. Applying an expulsion, or the loss of a name, closes that worker's writers and readers too.
+- The first entry of a recovery that leaves doubt empties the lines, voids the loans, and makes the next numbers leap.
+- **A save reads a stream's image from the table,** and holds its objects as it does editions. A load makes a ticket for each of them, and the entry that commits its names also puts the stream in place.

@@ -16,7 +16,7 @@ Without an answer, a fetch waits for ever, and a newcomer never has everything, 
 | The view lists lost values | Final for nothing, and everyone learns. But a failed disk with `--copies 1` loses every value on it, at some 10 bytes each in a record that etcd limits to 1.5 MB. It would also need the registry, and a second step to forget each. |
 | **The owner asks its followers, and keeps a record without bytes** | Chosen. Five messages. The others were only reasoned about. |
 
-[The protocol](../../docs/internals/protocol.md#a-copy-that-cant-be-read) has the rules. The one trick is that a follower which answers "me too" throws away
+[The protocol](../../docs/internals/keepers.md#a-copy-that-cant-be-read) has the rules. The one trick is that a follower which answers "me too" throws away
 whatever is in flight and pulls only from the owner. Its answer then can't go stale in that epoch while the owner still lacks the value. Several followers are asked twice, since one may have left the epoch ([bug 271](../bugs/271-mended-copy-given-up.md)).
 
 ## What the simulator found
@@ -56,3 +56,24 @@ The guide says that a put waits 20 s for room. Users saw 30 to 47. On three host
 A put whose backups were full had the patience meant for a silent one, and that began only when it had room of its own. Now the two waits share the 20 s.
 It could not simply end at 20 s if some backup had once said no: that backup may have found room a second later, and be pulling 2 GB over a slow link. So a backup now says
 `FoundRoom` too, and a put ends early only while every one of its attempts is refused.
+
+## The rules in detail
+
+[The manual](../../docs/internals/keepers.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+Whether a copy is in memory or on a disk is its driver's business. The protocol hears that one has been spilled, so that no repair relies on it unread, or that it is **unreadable**. Then its keeper stays in sync:
+it keeps the value's record and tickets, and pulls the bytes again. What needs care is giving up, since that is final.
+
+1. An owner that lacks the bytes asks every follower. One that lacks them too says so, and from then on pulls only from the owner, so its answer stays true.
+2. When all that the view names have said so, and twice if there are several, the value is **lost**. An absent keeper says nothing, and may return with it.
+3. A lost value is held, freed and named in inventories like any other, without bytes. So tickets load, and the group is repaired.
+4. A fetch that finds a keeper lacking asks the owner, which says `Lost` only once its followers know. It tells a `publish` in the same way.
+
+While the owner lacks a value that is not lost, no keeper is replaced, since it may have the only good copy. An owner with no room for it hands the group to a keeper that has everything.
+
+A follower says that it **lacks** a value whose copy is unreadable, or whose pull has had no bytes for 2 s. It keeps the record, confirms the inventory without it, and goes on pulling.
+Such a newcomer may take a free place, or join beside an absent keeper, but replaces nobody. So a last keeper whose disk has failed still gets a backup for what it has in memory.
+The exception is a backup that is being drained. It may leave without a value that its successor lacks too, once it has told the owner that it will pull that no more in this epoch.
+A group with more keepers than `copies` drops one once that many others have confirmed that they lack nothing.
+
+A copy whose disk gives errors or hangs is **in doubt**. It is still served, and keeps its value from being called lost. But it does not count, and its keeper is replaced like one that has no room.

@@ -31,3 +31,19 @@ And an expelled host waited to reach members that had died, since nothing showed
 
 A join used to strike any store at its address, and a vigil, witnesses and tries of absent keepers guessed whether that was safe ([bug 864](../bugs/864-a-namesake-strikes-a-host-that-answers.md)). Holding the same port of the same boot is proof, and nothing else is.
 So the rest is deleted, and a namesake simply joins beside the other. The price is that after a reboot the old store is absent until `expel --dead`, or until its groups are repaired.
+
+## The rules in detail
+
+[The manual](../../docs/internals/membership.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A member sends the leader the changes that it wants, under the number after its last that the table has settled. So each number is carried out once, however often it is sent. A step that comes late is void, by its epoch.
+The leader makes one view of all that has come, and logs its **difference** from the last. It then rests 2 ms for each member, up to 100 ms, and at least 0.5 ms each unless some joined. Aimed groups wait longer, and so do twins beyond a mesh.
+
+A view has at most 16 joins. A join is void once any node has left since it was sent, so a repeat can't bring back a host that has gone. Two stores may share an address. A joiner strikes one only if its
+first read of the log showed that store at its own **seat**: the same port of the same machine, since the same boot. A node that stops says goodbye, which strikes its store at once.
+
+A host that has been expelled joins again only when it has reached half of the members that are renewing, or none is. If its drain had finished, it joins as draining.
+Meanwhile, if it is an absent keeper, it goes on renewing, which gives no lease but shows that it lives.
+
+An operator's `expel` does not wait for the lease. It is sent again while the command waits, and counts only if it has seen a recent beat, with no gap since. So a leader that wakes carries out no old order.
+With `--dead`, beats have every member try that store. The leader appends the death after 2 s of unbroken beats in which it has not renewed, and nobody has reached it. That entry can still be committed late, and the host then freezes.

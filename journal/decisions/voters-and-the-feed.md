@@ -83,3 +83,18 @@ one hosts, five voters have three in one rack, although three voters would survi
 
 It runs a `protoc` that comes inside the crate `protobuf-build`, for x86-64 and AArch64, and needs only glibc. So the build needs no new
 package. The wheel's build did break: `raft-proto` and `fxhash` are published without the text of their licence.
+
+## The rules in detail
+
+[The manual](../../docs/internals/log.md) has the outline. These are the finer rules and thresholds, in the code's own words, as they stood at commit dfe92152.
+
+A spare is a learner until it has caught up and dialled the leader, and every voter that answers has dialled it. One that takes over 2 s is the last resort for 30 s, and stays a learner while no other change is due. A leader that is to go hands over first.
+A joiner is **settled** once the leader has no such change left to make, and has since heard every voter or found it silent. Its predecessor may be one.
+
+Every other node follows one voter, which it dials. That sends it the committed entries, in batches 20 ms apart, but at once for 50 ms after a question that a call waits on.
+A batch for over 64 followers is spread over 0.5 ms for each, and at most 250 ms. From 128 members, those that have lost the leader search for it less often, in proportion.
+A node whose connection ends, or that has had no way to the leader for a second, tries the voters and its join addresses, and one more member each second. Any node that follows a voter serves entries, and relays questions.
+A read asks the leader for its commit index, which a majority confirms, and then waits to apply that.
+
+Voters invite whoever waits at one of their join addresses every second, and so does any node that has no leader. So nodes that are restarted together at all of those addresses find their cluster again, and `init` is refused. A node that is stopping takes nobody in once its handover has ended.
+A node invites nobody at an address where it has met a cluster that was founded later, and a restarted node takes no invitation from a cluster earlier than the last that it shared, if that had the same secret. One that never joined, and no longer hears any node that did, counts as having no cluster.

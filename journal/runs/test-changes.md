@@ -453,7 +453,7 @@ The record now has the values that each listing shows under an open ticket. Once
 ## The ticket of a carried value
 
 With seed 92 of the harsher mix, a cancel timed out while both of its value's listed keepers were well. The maker had fetched that value of 11 kB, so it was carried, and the ticket
-[saved it again under a new id](../../docs/internals/protocol.md#carried). The listings show the very next id under an open ticket, on the same owner, and with a backup that was cut off throughout the wait.
+[saved it again under a new id](../../docs/internals/tickets.md#carried-handles). The listings show the very next id under an open ticket, on the same owner, and with a backup that was cut off throughout the wait.
 
 The record does not have that id. As a rule the first one is freed before any listing sees it, and the judge then allows any of the owner's backups. This time a listing had caught it.
 Such a ticket may now wait for the backups that its maker's host had then, if the maker had just fetched a value of at most 16 KiB, and it is not addressed. That changes the rule for 3 of the record's 1,643 tickets.

@@ -15,7 +15,7 @@ summary: "A third host keeps the mail that is slow to arrive, and forwards it if
 | Give every message to a second host. | Not built. It doubles the traffic when nothing is wrong. |
 | Give late mail to any host that answers. | Not built. The receiver would have to hear from every member before `PeerGone`, so any pause would hold that up. |
 | Record the third host in the log. | Not built. One pause would bring an entry from every sender. |
-| Give late mail to one host that both ends can work out. | Chosen. [The protocol](../../docs/internals/protocol.md#deputies) has its rules. |
+| Give late mail to one host that both ends can work out. | Chosen. [The protocol](../../docs/internals/messages.md#deputies) has its rules. |
 
 **A wrong guess.** The first design also deposited the messages that a receiver holds back for their bodies. But it may have covered their handles, so the sender no longer holds what it would hand on.
 Now the receiver keeps those until its deputy has answered, and the deputy has only their bodies.

@@ -44,6 +44,7 @@ nav:
       - docs/reference/performance.md
       - docs/reference/comparison.md
       - CHANGELOG.md
+      - docs/reference/older-upgrades.md
   - Operations:
       - docs/operations/cluster.md
       - docs/operations/memory.md
@@ -69,6 +70,7 @@ nav:
       - docs/internals/fine-print.md
       - docs/internals/save-format.md
       - docs/internals/glossary.md
+      - docs/internals/testing.md
       - testing/check/README.md
       - bench/README.md
       - CONTRIBUTING.md

@@ -19,6 +19,7 @@
 - [Tests that fail now and then](rare-failures.md). Running the suite on too few cores, and the bugs that it showed.
 - [The audit](audit.md). Every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
 - [The baseline](baseline.md). The figures of the first build that worked.
+- [The changes in full](changes-in-full.md). Every fix and gain that the changelog listed up to commit dfe92152, before it was shortened.
 - [The first round's figures](first-round-figures.md). Every series up to 84e6679.
 - [The harsher mix, with in-sync keepers](harsher-mix.md). Finding its plan again, and its runs with in-sync keepers.
 - [The numbered bugs](bug-list.md). A page for each that reviews of the code have found, and what the fixes cost.

@@ -12,7 +12,6 @@ from time import monotonic
 import numpy as np
 
 import moorings
-import moorings.aio
 
 from .crew import Crew
 from .payload import MB
@@ -80,9 +79,11 @@ class Work:
         return waits
 
     async def write_in_asyncio(self, address: str, rank: int, fields: int, origin: float) -> list:
+        from moorings import aio  # The oldest build that this benchmark drives has none.
+
         name, waits = f"{fields} fields", list[tuple[float, float]]()
-        async with await moorings.aio.connect(address) as worker:
-            team = await moorings.aio.Team.join(worker, name, rank, self.ranks)
+        async with await aio.connect(address) as worker:
+            team = await aio.Team.join(worker, name, rank, self.ranks)
             async with await team.writer(name, keep=KEEP, cursors=self.cursors) as out:
                 for tiles, step in self.model(rank, fields, origin, waits):
                     await out.write(tiles, step=step, timeout=PATIENCE_S)

@@ -167,6 +167,11 @@ test-package:
 test-%: build library .venv/requirements-test.txt
 	$(PYTEST) tests/$* $(SIDE_BY_SIDE) -m "not slow and not heavy"
 
+# The main tests of a put, a handoff and a stream's step.
+test-tour: build .venv/requirements-test.txt
+	$(PYTEST) tests/puts/test_puts.py tests/handoffs/test_exchange.py \
+		tests/streams/test_team_writers.py $(SIDE_BY_SIDE) -m "not slow and not heavy"
+
 # Without a second Python, the tests that need it say that they were left out. With CI=true they fail.
 .tools/other-python/requirements.txt: pyproject.toml | $(BIN)/python
 	-scripts/install-other-python

@@ -238,6 +238,7 @@ def test_a_repair_fills_another_host_in_place_of_a_slow_one(tmp_path):
     assert np.array_equal(owner.hand(handle, other).fetch(), data)
 
 
+@pytest.mark.heavy  # Beside others, a backup may stall, and a put then rightly goes to two.
 @pytest.mark.parametrize(("size_mb", "count"), [(1, 12), (4, 3), (12, 1)])
 @isolated
 def test_nothing_is_sent_twice_when_every_link_is_as_slow(tmp_path, size_mb, count):

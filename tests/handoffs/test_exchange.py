@@ -212,6 +212,7 @@ def test_memory_goes_back_to_the_operating_system(cluster, a, b):
 
 
 @pytest.mark.slow
+@pytest.mark.heavy  # It only computes, and beside others has taken 21 s of its 30.
 def test_40_000_awaited_calls_each_return_or_raise_unavailable(start):
     source = """
         import asyncio, os, sys, moorings.aio

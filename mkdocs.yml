@@ -21,6 +21,7 @@ nav:
   - Home: README.md
   - Guide:
       - docs/guide/start.md
+      - docs/guide/concepts.md
       - docs/guide/checkpoints.md
       - docs/guide/streams.md
       - docs/guide/mpi.md
@@ -37,7 +38,8 @@ nav:
   - Reference:
       - docs/reference/api.md
       - docs/reference/signatures.md
-      - docs/reference/c-and-fortran-calls.md
+      - docs/reference/fortran.md
+      - docs/reference/c.md
       - docs/reference/promises.md
       - docs/reference/limits.md
       - docs/reference/known-issues.md
@@ -67,7 +69,6 @@ nav:
       - docs/internals/log.md
       - docs/internals/membership.md
       - docs/internals/bounds.md
-      - docs/internals/fine-print.md
       - docs/internals/save-format.md
       - docs/internals/glossary.md
       - docs/internals/testing.md

@@ -58,3 +58,27 @@ Plain pickles now give stand-ins too, which made that likelier. None is started 
   It does not wait at all for a value of an edition that the owner's table still has: whoever ends that speaks in a view that no earlier owner acts in.
 - The save of an open or published ticket is answered only when `copies` keepers can read each of its values, or all that there are hosts for, and at least two.
   Once every other host has been found full, an open one does with the keepers that are left, and is refused if that is one.
+
+## The corners
+
+These are too fine for the manual.
+
+A container's ticket needs the keepers of every value in its nest. But a value in there that is lost fails only its own fetch.
+
+Loading a spent ticket gives a valid handle
+or `HandleExpired`, or the error of promise 1 if the value has no keeper left. A load that times out, is interrupted or raises `Unavailable` can be tried again, and by any worker if the ticket is open.
+A load raises `ValueLost` only for a ticket's one handle. That ends an open ticket, and a retry raises it again. Among several, a lost value fails only its own fetch.
+A ticket whose handles are all carried holds nothing, and can be loaded even after it has ended. So may any ticket that ended just before a recovery that lost entries.
+With backups on, a lone host refuses to make an open ticket, with `NotSaved`. So does one whose only peers have been drained.
+
+| what went wrong | the ticket |
+| --- | --- |
+| `dumps` raised, or its worker was closed or killed while it waited. | Is withdrawn. If its host has been expelled, it does that when it returns. |
+| Its maker's node died or stays away, or its maker ended just as `dumps` was answered. | Is withdrawn if the process lives on, as soon as it has another worker. Otherwise it may go on holding each value whose owner had answered before that node was expelled. No other host can tell that from a maker that had the bytes and sent them, whose ticket must stay. |
+| A load did not return. | Has not been loaded, so what is left of it holds until a load or `cancel`. A load [cancels it last of all](../../docs/reference/api.md#tickets). A worker that is paused in a load may hold its handles already, until it drops them or is expelled. |
+| A plain `pickle.loads` failed on something else in the pickle. | Those that it had not reached are unloaded. `worker.cancel(data)` ends them. |
+| A plain `pickle.dumps` failed on something else in the object. | Those that it had made are in force, as if their bytes had been thrown away. A pickler tells a handle neither that it has failed nor what it has already sent. `worker.dumps` has no such case. |
+
+In a plain pickle each handle is a ticket of its own, which is spent as it is loaded. If that handle is collected before any use or `drop`, its value is held
+for 3 s more, so an interrupted `pickle.loads` can be tried again at once. If its node or keepers are away, you get a stand-in, which loads when it is first used.
+That use may raise `Unavailable`, and can be tried again. A lost value in a pickle fails only its own fetch. `moorings ls` may show any ticket for a moment after its load.

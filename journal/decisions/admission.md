@@ -25,3 +25,13 @@ prefetches, repairs and evictions all go through it, and at the end every store'
 
 Puts take room only in [its tight layouts](overdrafts-and-moves.md). In trials they take none: a trial's workers hold what they like, so a refused put would need an excuse in the oracle. The rules for puts, bodies and disks
 are run by `protocol/tests/admission.rs`. The line of puts itself is still the daemon's index of calls by age.
+
+## The corners
+
+These are too fine for the manual.
+
+- On default memory, two hosts can't both put a value of over three quarters of the store at once. A blocking put gives way, and copies its value again. If both come from `put_async` or `seal`, one raises `StoreFull` at once.
+- On a full host, room goes to the oldest waiting put that fits it. A put or backup that is too large for what comes free holds smaller
+  ones back, for as long as an eighth of what it lacks comes free every 5 s. On a host with no disk, fetches never give way to it.
+  A message that waits for room holds puts and backups back in the same way, and tries again every 30 s. It holds later fetches back too, once in 30 s, until it has gone 1 s without a gain (5 s, if it has been gaining slowly for 30 s).
+- While a backup has no room for a put that has been sent, the worker's later puts wait too, so a sender that outruns its receiver is slowed down. That counts towards their 20 s for room, and may add 2 s.

@@ -118,3 +118,9 @@ at most 64 of those, and no more than its share of 4,096 among the members of th
 lets go, the owner frees the value or is expelled, or the room is needed. Nothing relies on it.
 An owner may also **push** a saved value, by telling the host that it is about to send the handle to that it should expect the value. That host says `Fetching` if the copy is used.
 Each such fetch earns the line of code that made the put four pushes, up to 16. A value of over 256 KiB is pushed only if puts have lately been saved quickly enough to move it in 8 ms.
+
+## The corners
+
+These are too fine for the manual.
+
+- The first aimed put to each host moves its bytes twice. So do all of them for the first seconds of a job in which every host aims at every other.

@@ -67,3 +67,15 @@ highest report. So it runs through elections, and stands still while a whole job
 - It has woken from a stop of 29.75 s, and cluster time advanced by over 28 s in that. It has no lease until a beat tells which.
 - Its silence has reached 29 s, without its own stops and the steps of gathering beats. The table keeps the last that has ended. So a cut of 30 s always expels while there is a leader, and one of 27 s never does.
 - It has been stranded for 28 s, and no member has answered it for 30.5 s.
+
+## The corners
+
+These are too fine for the manual.
+
+- A host that reaches only an arbiter is expelled only if more than half the members hear each other, and none of those hears it. In a cluster of two, neither is.
+
+Other hosts expel one that does not return after 31 to 33 s, or 37 s if the leader changes just then. No host that still answers is expelled
+while the leader hears fewer than half of the nodes. A host that the leader hears is expelled only if a majority that hears each other does not hear it: within 33 s, or 36 s if it then loses the log too.
+
+A command that has failed or was interrupted is not carried out later, unless it says that its outcome is unknown. Even then it does nothing to a host that has been heard since.
+When most hosts fall silent at once, the rest expel them after 30 s if they still have the log's leader, and repair what they can.

@@ -58,3 +58,16 @@ Puts go round a backup that three times as many hosts are sending to as their ow
 Once a second, too, a host whose call has asked about a group that is being repaired tells the newcomer that it **awaits** that group. The newcomer pulls such groups first, the smallest first, and answers while they move.
 It also tells the newcomers of groups with the same owner. Repairs that share a link with an awaited one then stop their pulls, once, and rest for 10 s. After that they pull for an eighth of the time, until it is done. A drain gives way to nothing.
 It does not answer for a group that it has been too full for, since full hosts take turns for ever.
+
+## The corners
+
+These are too fine for the manual.
+
+- Making, loading or cancelling a [ticket](../../docs/reference/api.md#tickets) can wait for a silent keeper of any value in it, until that is [replaced](../../docs/reference/promises.md#1-a-saved-value-is-lost-only-if-all-its-keepers-die-before-a-repair).
+  At full load on eight hosts, with a gigabyte in a group, that is up to 25 s.
+  If no other host has room, the call waits until the keeper returns or is known to be dead, or room comes free.
+  After a take-over, a keeper may have to copy a value again. If neither it nor any other host has room for that, the call waits for room.
+  An addressed ticket waits for its addressee's host in the same way.
+- A `publish`, or the making of an open ticket, also waits while one of its values has a copy too few, as after a death. If no host has room for the repair, the `publish` waits for room,
+  and raises `Unavailable` after 45 s (`--expel-after` and 15 s more), or `Timeout` if its own is shorter. The ticket is made with the copies that are left, or raises `StoreFull` if that is one,
+  once every other host has been tried, one at a time. A silent one may have room, so it is waited for until it answers or is expelled.

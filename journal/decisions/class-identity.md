@@ -38,3 +38,17 @@ or its error would blame its code.
 
 The tests need two real interpreters, since a forged version would not show the crash. `scripts/install-other-python` takes the second from `PATH` or conda-forge, in 43 s.
 With the old package, the refusal's test fails in both directions, and the enumeration's fails on 3.14 only.
+
+## The corners
+
+These are too fine for the manual.
+
+- A function's copy of its global variables includes any handles in them. A function or class that uses a worker, a lock or a file goes by name, and uses the receiver's
+  globals. A receiver that lacks it raises, and so does one whose class has other fields, or whose function differs in its code
+  or in the functions, numbers, texts or handles that it uses.
+- A class takes such a copy too, and of its attributes. Handles in a class are those of the latest load, and last until Python's garbage collector frees it.
+- If the receiver's own main module has a class of the same name, that is used, as with plain pickle. So an instance
+  that comes back is of your class. But a process that you forked keeps the class that it inherited, even if you define it again.
+- That holds only while the sender's name for the class still means it. An instance that is older than the latest definition, or of
+  another class that shares the name, arrives with its own class. So does one whose parts the receiver's class would misread: a named tuple or a dataclass
+  with slots whose fields differ, or an enumeration whose members differ in their names or contents. Receiving never changes a class that you defined or imported.

@@ -87,3 +87,12 @@ Our guess is that the direct probe's packets were dropped and the third's were n
 In one run of `lose-two-apart,partial-long` with the workers' faults (seed 12, on a busy machine), a ticket's load took 7.1 s, which is a little more than the judge allows. No cut or detour was in force.
 Its owner had been killed, and the host that then took the group's 31 values was under a `delay`. Such a repair by itself takes as long as it did before detours: 5.7, 5.7 and 5.7 s for 26 to 37 values, against 5.7, 5.7 and 6.6.
 We changed neither the repair nor that limit.
+
+## The corners
+
+These are too fine for the manual.
+
+- A [detour](../../docs/operations/failures.md#when-two-hosts-cant-reach-each-other) has one third host, never two, and takes about ten round trips more than its 1.3 s to set up. With no such host, messages between the two, and the freeing of what each holds of the other's, wait until the cut heals.
+
+A host that is so short of processors that most of its connections are slow to open looks for a third less often, and may take longer.
+A path that loses only large packets counts as cut. Messages that meet one wait 2 s, and then go in small packets. The third keeps a quarter of its open files for itself, and closes idle connections of others to do so.

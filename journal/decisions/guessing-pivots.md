@@ -33,3 +33,9 @@ Only a private mapping of every value would end them, which [bug 3821](../bugs/3
 
 The guess stays as narrow as it was, and a wrong one has a bounded cost: a mapping, or a copy of the elements that were asked for.
 What it misses is SciPy's write to a read-only array, and `writable=True` avoids that.
+
+## The corners
+
+These are too fine for the manual.
+
+- An `int32` array of one dimension and up to 65,536 elements is fetched as a read-only copy, since SciPy's `lu_solve` writes to its pivots. A stack or part that could be pivots is mapped privately.

@@ -125,3 +125,10 @@ A plain put of 4 KB or more is placed by a **guess**. A host that must pull a va
 and its last 64 longer ones, and looks in each series for a period of up to 16. The host that fetched a period ago becomes the backup, if it is as good as any other by the rules above, and is not shunned.
 When a guess keeps proving right, the owner asks for an aimed group, for up to six hosts. No spare copy is sent on a guess, so a wrong one moves no extra bytes.
 A guess may leave a host with no more of the owner's bytes than a quarter of that store, divided among the owners that use it. A host that takes in over three times what it puts, from more than four hosts, asks in that message not to be guessed at.
+
+## The corners
+
+These are too fine for the manual.
+
+- A plain put moves its bytes once if its worker's values are fetched in a steady order, since the host that fetches then becomes the backup. That takes about four steps to learn, and works for up to six hosts beyond a node's three usual backups.
+  It does not happen for a value under 4 KB, one that is read only in parts or by several hosts, or a consumer that is in the same rack, short of room, or fed by many hosts. Use `to=` for those.

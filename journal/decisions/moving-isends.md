@@ -29,3 +29,10 @@ The thread needs `MPI_THREAD_MULTIPLE`, which mpi4py asks for unless told otherw
 - An `isend` that raises must have sent nothing. So the thread starts before the send, and is handed the request by native calls, between which no signal's handler runs.
 - The thread would let `isend` carry its values' bytes, which would end 4142. That was built and taken back: a ring of ranks that each wait for their `isend` of fetched values before they receive works on 8aeee3aa, and with long tickets would not.
 - Only Open MPI 4.1 was tried.
+
+## The corners
+
+These are too fine for the manual.
+
+- The thread that keeps an `isend` moving probes `MPI_COMM_SELF` every millisecond, for as long as the program has a request that it has not waited for.
+- With mpi4py's `recv_mprobe` off, Python's `recv` uses no matched probe, and a team's threads then receive one at a time. Fortran's always uses one.

@@ -71,3 +71,13 @@ for arrays with permuted axes, and a flag of aligned structures that overflows N
 
 `setup.py` runs `make install` into the package, so the list of files is written once. A wheel can't have a link, so `libmoorings.so` is a
 linker script of one line. The static library is left out for its size. The wheel has 11.7 MB.
+
+## The corners
+
+These are too fine for the manual.
+
+  `np.asarray(handle)` and tiles take a subclass's elements from its own `numpy()`. If it gives none, as a `DTensor` does not, they raise `Refused`.
+- A slice of an Arrow table stores only its rows, with any dictionary whole. Inside a list or a struct, a `string_view` keeps all its text.
+- A writable fetch of up to 16 KiB is copied at once, which is quicker. So is any while a process has 16,384 private mappings, since Linux limits their number.
+
+  Moorings wraps xarray's `__array__`, so that `np.array_equal` raises for one that can't be read.

@@ -73,3 +73,19 @@ That host takes one offer at a time, and only if it stays less full than the giv
 Backups go first. Once a put has waited for 1 s, its host also **sheds** the groups that it has filled itself, if over an eighth of their bytes is in values that none of its workers holds. Another keeper then owns them. Their taker, and the hosts that were asked taken together, must stay under half full, or seven eighths once a put has waited for 10 s.
 Neither host begins a move while it gives or gets a repair, and none leaves a group in one rack. A repair that can't even overdraw its newcomer counts as kept there, and keeps its turn for up to 3 s while other groups leave, but only once on each host.
 If it still has no room, and the hosts' rooms add up to its size, its owner **shuffles**: it has one host after another move any group to any host with room, until one has room for the repair. It stops after 128 such moves.
+
+## The corners
+
+These are too fine for the manual.
+
+- When a host falls silent, the others take over its copies, a whole [group](../../docs/internals/keepers.md) at a time. So each host needs room for the largest
+  group, and with N hosts for 1/(N − 2) of what one keeps besides. A group has one value, or up to a sixteenth of its owner's `--memory`, less from nine hosts on or in a store that is mostly empty, and more on a host that spills over four times its memory.
+  A put does not wait for a full group's twin, so a burst can make one larger. `moorings status` says when there is no room within `--memory` to repair the loss of some host.
+- Backups are not spread evenly. But puts avoid a host once half of its store has backups (two thirds with `--copies 3`), or its own workers have the other half, unless every other choice is as full, is slow, or would leave all the copies in one rack.
+- A host that has been that full for a second moves backups to the emptiest host, one group at a time, if that evens them out by a sixteenth of a store. So added hosts take a share only once others need the room. A host that spills moves none.
+  While one of its puts waits for room, any gain will do, and the other host may evict copies that it has only fetched. The full host then also moves aimed copies, and those that it took over from a lost host. Values that its workers have put move once a put has waited 1 s, [if they hold them no longer](../../docs/operations/memory.md#sizing-memory), and otherwise only while it is beyond `--memory`.
+- If a group is short of copies and fits on no host, it takes one beyond `--memory`. That host's puts then wait until groups have moved off it, or values are freed. A drain never does this.
+  It takes only memory that is free: it leaves a sixteenth of the host's and of each cgroup's limit, and takes at most three quarters of a job's share that no cgroup measures.
+  The nodes that a `LocalCluster` starts with share what is free equally. Nodes that you start by hand on one machine each count all of it.
+  With none free, the host moves other groups away instead, which does not find every arrangement that would fit.
+- If no host has room for a stopping node's last copies even so, backups of other values give way to them. Those values are then short of a backup until there is room. A drained host takes nothing, even then.

@@ -55,3 +55,12 @@ In the test, a `fetch_many` waits for its second value while another thread fetc
 - Everything of a worker that wrote garbage, since its number may be garbage too.
 - What a child inherited, if the worker forked during the call.
 - A killed node's memory, [while a worker is paused](../runs/bugs.md#a-killed-nodes-memory-and-a-forked-child). The table says neither where a pin lies nor whether it is still in use, and only the worker and the dead node have it.
+
+## The corners
+
+These are too fine for the manual.
+
+- If a node is killed outright, its janitor, a small process beside it, frees all but the arrays and drafts of its workers and their forked children. Workers that run free the rest as they let go, but beside a paused one a fork can put that off.
+  If the janitor is killed too, as with a whole control group, and no worker is running, one that is paused or a forked child
+  [keeps all of it](../../docs/reference/known-issues.md). A restarted node's memory comes on top.
+- A worker that is paused until it is expelled keeps its arrays and drafts, and loses the room of its unfinished calls.

@@ -34,3 +34,9 @@ We did not time the three spinners apart. It is off by default, since a host's c
 Without spare cores it loses. With eight polling nodes on 24 cores that other work overloaded, 1 MB took 3.9 ms in one run.
 Beside three spinning ranks on three cores, a round trip of 100 bytes took 9.9 ms with it and 0.07 ms without. Each yield gives a rank a whole turn, where a sleeper would have been woken ahead of it.
 A poller could sleep for a while once a yield has taken milliseconds, as a worker's spin does. That was not built: the option is for hosts with cores to spare, and its test requires that a poller never sleeps, however busy the machine.
+
+## The corners
+
+These are too fine for the manual.
+
+- A put or fetch of 256 KiB to 4 MiB keeps its core busy while it waits, for up to 2 ms at each step. Where that is in vain, it takes at most 1% of the time.

@@ -59,7 +59,7 @@ It found four things that the tests on real processes had not, all around a rest
 
 1. A publisher whose attempt had been finished by a sweep ended its own ticket, if that was no longer current. But its successor might not be confirmed yet, and a restore then found no edition at all.
 2. Our first mend, to leave any ticket that the record mentions, leaked: a restore had seen half of the ticket. The rule that covers both is that an edition is ended by its successor alone, and any other ticket by anybody.
-3. A ticket that is saved across a restore is known only to its own node. If that dies too, it stays until a second restore. We left this, and it is in [the limits](../../docs/internals/fine-print.md#published-names).
+3. A ticket that is saved across a restore is known only to its own node. If that dies too, it stays until a second restore. We left this, and it is in [the limits](#the-corners).
    It takes a keeper that answers the restore and not the publisher, and then a death. The check demands that the second restore frees it.
 4. A restored record could equal one that had been lost, so that an intent which etcd had left unanswered landed long after its call. A restore now leaps over the lost revisions.
    The same can happen to a record that is absent, made and removed again. That intent holds nothing, is never committed, and goes when its node does.
@@ -125,3 +125,13 @@ An `unpublish` is one entry in place of steps 1 to 4. It is sent only once a lea
 - A save lists the editions at one index, and reads each as a lookup does. If one has gone, it lists them again and reads only those that have changed. It asks for that delay for every name.
 - A load's names are a **set**. Each waits after step 2, and one entry commits them all, or none if an intent is gone. The sweep ends what they displace.
 - While the table is in doubt, applying an intent, a commit or an `unpublish` changes nothing, and no read is answered.
+
+## The corners
+
+These are too fine for the manual.
+
+- Every node has all the names in its memory. `save` and `load` take at most 50,000, though `run --checkpoint` takes more. Their objects pass through the one process that calls it. A save remembers the last 10,000 jobs of its run, and takes one from before those, in another directory, for another run's.
+- A lost value stops a `publish`, even inside a container, unless this host has a copy to save again. To keep the rest of such a container, publish its sound handles.
+- A `lookup` or a `publish` waits for silent keepers as a ticket call does. A `lookup` starts again whenever the name is replaced under it, and if that goes on, old objects are kept for it for up to 4 s.
+- If a publisher's host falls silent in the middle of a call, the new object can stay until 15 s after that host returns or is expelled.
+- After a recovery that may have lost entries, each call raises `Unavailable` until `moorings recover --accept`. A change that no surviving host had heard of is then undone. A `publish` that had returned is among those only if all the keepers of its object were lost.

@@ -49,3 +49,11 @@ unpickler, and only leaving pickle out removes that.
 
 A NumPy scalar or a namedtuple anywhere in a body sent all of it to pickle, at about ten times the
 cost, [until they were encoded directly too](python-classes.md). A live handle takes 105 bytes of the process, its slot in a list included.
+
+## The corners
+
+These are too fine for the manual.
+
+- A body that fails to unpickle is tried once more, since a signal's handler may have raised. If a handler raises the same class of `Exception` in both tries, that is `BadMessage`.
+  Ctrl-C is never mistaken. After `MemoryError` the message is still there. But a body that runs out of memory though there is room for four times its length is `BadMessage`.
+- A body arrives as pickle would give it. It is encoded directly, in a microsecond or a few, if it is made only of `None`, `bool`, `int`, `float`, `str`, `bytes`, tuples, lists, dicts, handles, NumPy's numbers, enumerations, sets, ranges, slices, `datetime`'s dates and times, named tuples, and dataclasses or other classes that don't change how they are pickled. Anything else in it, such as an array, or a container or instance that appears twice, sends it all to pickle, which takes 7 to 30 µs. So does an enumeration on early releases of Python 3.11. Lambdas, and what a notebook defines, go [with their definitions](../../docs/guide/notebooks.md#functions-and-classes-that-you-define-there).

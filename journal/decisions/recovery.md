@@ -82,3 +82,11 @@ If an attempt is interrupted and the voters return, the leader gives those that 
 
 Any other recovery loses only entries that no survivor had applied, and skips the ids that those may have given out. Unless every host answered, a program may have heard of them, so the table is **in doubt** until `moorings recover --accept`.
 A node that was left out follows the new generation if it had applied nothing beyond the fork. Generations that are not on one line refuse each other.
+
+## The corners
+
+These are too fine for the manual.
+
+- [`recover`](../../docs/operations/recovery.md) is refused if the log has a leader, or if a node that you name answers. It needs no answer from a silent host if half of the voters answer, and fewer than half are unaccounted for. It can be interrupted and run again.
+  A frozen node may have nothing that the cluster lacks, since it judges by groups and not by values. One that does not freeze joins again about 3 s late.
+  A node leaves notes for the next at its address, beside its socket and in its `--state-directory`. `.recovered` keeps a voter that was left out from making a second cluster, `.cluster` keeps the node out of an earlier cluster, and `.members` names the hosts that a recovery must wait for.

@@ -125,3 +125,17 @@ On 88f1d938, after the checks of the new rules, six paused in one rack gave 834,
 | A node that installs an expulsion waits for the deputies that the view names for that sender and itself. Until they have finished, the sender's workers are not exhausted, its puts are not void, and its long bodies stay. | A host with no deposits holds nobody up. |
 | A worker whose own node said that it had gone, and whose puts have ended, needs no such wait. | That word came behind all its messages. |
 | The wait ends after `expel_after`, and later forwards are dropped. | A deputy that only this node can't hear is never expelled. |
+
+## The corners
+
+These are too fine for the manual.
+
+- `send` blocks while the receiver has 16 MiB of unread messages, or while 128 MiB of this host's messages wait for hosts that don't answer, or too many are unsafe. In a store that is over half full, it also blocks once new values that were sent to one silent host take an eighth. So do other workers' sends from this host to that one, even with no handles. A `recv` by tag alone [waits in vain](../../docs/reference/api.md#choosing-a-message) if that tag's sender is stuck behind 32 MiB of its own other messages.
+- A host that leaves its messages unanswered for about a second is silent, and they are also given to a third. If that is silent too or has no room, another is given all of them.
+- A drain or a stop of that third host waits until another has those messages. If their sender's host has died, that lasts until it is expelled.
+- A host keeps up to half of its `--memory`, and at most 256 MiB, of others' messages. That comes on top of its store. Each message counts for about 200 bytes more than it has, and one host's messages for another must fit on one third host.
+- `send` waits while over 4 MiB of this host's messages for the receiver's are [unsafe](../../docs/reference/api.md#when-a-message-is-safe). It also waits while one of them is 2 s old, if a third host could take it.
+- A body of over 32 KiB goes to the receiver's host before `send` returns. If that host has no room, `send` waits for 45 s, and then raises `StoreFull`.
+  If it is silent for half a second, the body is put like any value, and `recv` fetches it. If that put gets no room, `send` tries it and the receiver's host by turns. Where a put would have no backup, as with `--copies 1` or on a drained host, `send` waits for the receiver's host instead.
+- After a sender's host is expelled, `recv` raises `PeerGone` at once, unless a third host has messages of that host for the receiver's. Then it waits until that host has answered, or has been silent for `expel_after`.
+  There is no such wait if all the messages of a sender that had left have come. A sender's last messages can come after `watch` has answered, and after a successor's first.

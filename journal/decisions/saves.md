@@ -79,3 +79,9 @@ Loads of tiny values miss it. Each is also a put with a backup, a handoff and a 
 | 1, 2 or 4 tasks at once for each scribe, and not 16, so that more backups go on the link. A wrong guess. | 283 to 364 |
 
 Packing tiny values into one file should remove most of the save's 20 times, but not the load's 3.3. It was not built, since they would no longer be `.npy` files.
+
+## The corners
+
+These are too fine for the manual.
+
+- A save or a load has every host do a share. If another host is lost meanwhile, the rest do its share once it is expelled. They also do if it can't write, has no room, or gets nowhere for 30 s while another has finished. While either runs, `workers()` has one more worker on each host, and one in this process.

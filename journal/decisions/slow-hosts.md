@@ -184,3 +184,15 @@ The backup of a shorter put says `Pulling` too, while its bytes are trickling in
 
 The driver says which peers have stalled, and which have lost a **trial** of speed against another and so are **slow**. For a while, puts **shun** a backup
 that has stalled, if all else is equal. They hedge at once round one that is slow, and an owner replaces a slow newcomer. No rule about keepers depends on any of this.
+
+## The corners
+
+These are too fine for the manual.
+
+- A put goes round a backup that freezes after about 0.4 s, or sooner if it is small. It then sends the whole value again. From 8 MiB, it waits 2.4 s for a backup
+  that runs but gets no bytes.
+- A [slow host](../../docs/operations/failures.md#when-a-host-is-slow) is found by a late transfer, so those that are under way then lose about 0.5 s, or a few seconds on nodes that have just started. One that is less than about four times slower than the others,
+  or that still moves 1 MB in 10 ms, is not found. Nothing goes round a slow host's own puts, its messages, or ticket calls that need it as a keeper.
+
+A host that is slow only in sending holds up no put or repair that is filling it, so those carry on.
+The slow host keeps what it has. It is used again a few seconds after it recovers, or after about 15 s among 60 hosts.

@@ -111,3 +111,10 @@ That holds for whichever thread makes the call, so it shows that the loop makes 
 | `--seed 3 --seconds 420 --memory 64M --puts 150 --aimed 0.3`, with deaths, drains, cuts and expulsions in between | 53,962 | 1,120; 29; none | held |
 
 The check never damages every copy of a value, or a copy whose other host fails. The simulator does both, and `tests/keeping/test_spilling.py` the first.
+
+## The corners
+
+These are too fine for the manual.
+
+- **Nothing is written while memory suffices.** Once an allocation has found no room, the node keeps up to an eighth of its memory free, until it has needed none for 10 s.
+- **A put does not wait for a long fetch.** After 2 s it goes beyond `--memory` by the room that is taken for bytes still to come, within the limit for fetches. New fetches pause for 2 s at a time so that the disk can make room.

@@ -68,3 +68,11 @@ While a group in which it keeps anything has no heir that answers, it has itself
 
 If all the keepers that answer are stopping, and every other host has had no room, the owner **presses** its newcomer, and lets it overdraw. That host is then **crowded**: it leaves every other repair, and **yields** enough groups in which it is a keeper, if that would make room.
 It yields one as it would stop: it ceases to be an heir to it, and drops itself only if another keeper then says that it is one. This is the only step that leaves a group short of keepers.
+
+## The corners
+
+These are too fine for the manual.
+
+- A drain first waits for its host's messages to arrive. It fails if those stand still for `--expel-after` and 10 s, or its copies find no room for as long. It is undone if its command is interrupted.
+  If only messages that were sent during the drain are held up, the copies have moved for good, and the error says so.
+- A drain also fails if it can't reach enough hosts for 45 s, and a ready line has a `warning` if no repair has advanced for as long. `--print-joined` adds an earlier line, on joining.

@@ -34,3 +34,9 @@ The easy way was one more fault that excuses long calls. That would have excused
 The judge needed no change, and sees a pause of 0.2 s that explains nothing.
 
 `tests/membership/test_suspension.py` keeps a dozen kinds of call under way through a stop of 22 s. It fails on the build before this one.
+
+## The corners
+
+These are too fine for the manual.
+
+- After a pause of 30 s a worker's calls wait until its node has judged that. If the node was stopped for only part of it, that takes an answer from every other host, or a second.

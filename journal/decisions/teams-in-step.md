@@ -67,3 +67,20 @@ The audit's `spill-full` held in two runs of two, where it used to fail and not 
 - A signal that lands after the return, which the program takes for an interrupted call.
 - A program that skips a step after a `Timeout`, when its next tile has the same bytes, or when the first was interrupted before it had become an array.
 - A spare team, if the others give up their first call before that rank has begun its own: see [a team's identity](../superseded/team-identity.md).
+
+## The corners
+
+These are too fine for the manual.
+
+- A read asks each host once, for up to 32 MiB or 1,024 parts at a time. Each part is checked as it enters this host's store, and is copied from there straight to its place in your array.
+- A team's messages are its own: no `recv` or later team sees them. A part that arrives after its team has ended or been dropped is let go within a heartbeat.
+  If only its plan was dropped, or its sender has left a team that this rank never used, it is let go when that worker next looks for a message, in a `recv` or any team's call.
+- A lazy tile, such as Dask's, is read first. It is refused if it then has a mask that hides anything.
+- Ranks' fill values must agree. `put_global` compares those of the root and of the ranks that have tiles. In every language, a call is refused while another thread or task is in a call of the same team or of one of its plans.
+  Another rank may have made both calls, so the team ends once the first has returned.
+- When a team ends, its ranks still finish the calls that the failing rank had finished. One that waits in a later call raises within 0.1 s of the news. A team of one rank never ends.
+- A team is known by its workers in their order, its name, and how many such teams each rank had made before it. An empty name is the same as none, and `moorings.mpi` is the name of the team that connecting under MPI gives.
+  A team counts as used once a call has been entered, even one that times out or has wrong arguments. The 5 s for which a later team waits for that are counted over all the tries of its first call.
+- A plan's slices are Python's, except that a negative lower bound with an upper bound of 0 or more is refused. With a negative step, the lower bound is the stop. An index of a handle or a global array follows NumPy, where `-1:5` is empty.
+- If a try was stopped in the middle of a long copy, its repeat sees that copy through, even past its timeout. With asyncio, that holds up the event loop.
+- A run whose `out` overlaps its tile writes nothing until all its parts have been sent. If it is stopped after that, repeat it with the arrays as it left them. With `stat`, Fortran keeps a copy of a separate `out` during a run.

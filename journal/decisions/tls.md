@@ -97,3 +97,25 @@ in its cache, as it makes the CRC, under a key of the value's own that travels e
   The launcher now listens until its deputies have gone and tells each caller to stop, and a deputy waits 3 s for an answer where it waited 10.
 - **Three planted flaws**, all at once. Skipping the GMAC's check failed the flipping tests, and allowing every value in the clear failed the capture.
   Closing strangers in plain order of age failed only `strangers_who_keep_coming_do_not_push_out_a_slow_member`, and not the test in namespaces, whose strangers come too slowly.
+
+## The corners
+
+These are too fine for the manual.
+
+The log's connections need only the secret and the same version, since a joiner has no name yet. Each packet on them names its cluster.
+
+After the handshake, messages, values, questions and the log go on under AES-128-GCM, with a key for each direction that
+the TLS session exports, and a count for a nonce. An array in the clear has the same cipher's tag (GMAC).
+As a rule each 256 KiB of it has one under a random key of its own. That key and tag are made once, stay with every copy, and travel only encrypted. No byte is given to a worker,
+counted as saved or passed to another host before its tag has been checked.
+
+At most 256 callers can be waiting to prove themselves to a node, each for 3 s. When more come, those go first that have not asked for
+the cluster by a name that is derived from the secret. So strangers' connections don't keep members out, and cost no signature. That name can
+be overheard, and someone who has it can slow new connections with a flood of handshakes. The port of `moorings run` bounds only callers
+without that name, so such a flood can use up its threads and open files. Nothing here withstands a flood that fills the network.
+
+Bytes that make no sense close the connection that they came on, and a worker that writes them is
+expelled. Others carry on. This is tested on real nodes, beside workers that check every value, with
+garbage on the port, inside an authenticated link or connection of the log, on the socket and in a worker's shared memory, and
+with requests that are well formed but senseless (`crates/cli/tests/client/garbage.rs`). `testing/fuzz` does
+the same to the decoders, guided by coverage.

@@ -77,3 +77,12 @@ The exception is a backup that is being drained. It may leave without a value th
 A group with more keepers than `copies` drops one once that many others have confirmed that they lack nothing.
 
 A copy whose disk gives errors or hangs is **in doubt**. It is still served, and keeps its value from being called lost. But it does not count, and its keeper is replaced like one that has no room.
+
+## The corners
+
+These are too fine for the manual.
+
+- Damage to a spilled copy is found when that is next checked. Until then the value has a copy fewer. If the only good copy is on a silent host,
+  its group's repair, and so its ticket calls, wait until that host is back or said to be dead.
+- **A read error is not damage.** The file is kept and read again, and is replaced only once another keeper has sent the value. Meanwhile it does not count, so its group moves to another host, and with none, `publish` and open tickets of that value wait. A read that takes 2 s is such an error. A fetch raises `Unavailable` if every copy gives errors for as long as it may wait.
+  Only a block that keeps failing for `--expel-after`, while the disk takes and gives back new ones, counts as damaged. A repair copies what it can meanwhile, so only the unreadable values stay short of a backup, once a silent keeper has been expelled.

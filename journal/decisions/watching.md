@@ -37,3 +37,13 @@ every put and handoff, which is the wrong way round. A refresh of 60 idle nodes 
 Workers choose their own names. The page builds elements and never markup, and its policy has the
 browser refuse any string as markup and any request to another site. The tests name a worker with an
 `<img onerror>` and look at the page in Chromium, and with escape codes and look at `top` in tmux.
+
+## The corners
+
+These are too fine for the manual.
+
+- `moorings cancel` asks to be tried again while any host is silent or late, or any value's keepers are all absent.
+
+`unavailable` leaves out a value that only an open ticket holds. While `unavailable_groups` is not 0 it is only the least that there can be, and `unavailable_is_at_least` says so. `names_unread` is true if the log has no leader, or is in doubt.
+
+Nodes know nothing of carried handles. A carried or lost value that was put again has another id, which `ls` gives.

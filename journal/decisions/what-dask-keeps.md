@@ -35,3 +35,15 @@ The first version kept a plugin's ticket, and did not wait for its cancels at a 
 Registering a plugin with handles needs a backup, as submitting a task does. The scheduler looks at its owners once a second. None of this was timed.
 
 **Not reached.** A handle in a warning that Dask forwards, or in the exception of a plugin's `setup`. A shuffle on disk under Dask's local schedulers makes ordinary open tickets.
+
+## The corners
+
+These are too fine for the manual.
+
+- Dask gives a result itself to the tasks on its Dask worker, so a file in it can be closed under them. So can a handle inside anything
+  but a plain tuple: if you close the worker that put it, they get `HandleDropped`.
+- If the scheduler is in your process, cloudpickle replaces the attributes and globals of your script's classes with its own copies.
+  A handle among those outlasts your `drop`, until you delete it or the class. Pass it as an argument.
+- What a peer-to-peer shuffle moves stays alive until its last output is made. What a lost worker had moved stays until Dask forgets that shuffle.
+
+  A task whose exception has such a handle in it waits until the fault has passed.

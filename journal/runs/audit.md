@@ -275,7 +275,7 @@ None failed. An earlier version had forgotten to cancel the tickets of lost cont
 
 #### Verdicts of broken
 
-- **Seed 91: two loads of ended tickets timed out** while their values' two new keepers were cut off from each other. [A ticket may wait for that](../../docs/internals/fine-print.md#waiting), and [the judge was mended](test-changes.md#two-new-keepers-that-were-cut-off-from-each-other).
+- **Seed 91: two loads of ended tickets timed out** while their values' two new keepers were cut off from each other. [A ticket may wait for that](../decisions/calls-beside-repairs.md#the-corners), and [the judge was mended](test-changes.md#two-new-keepers-that-were-cut-off-from-each-other).
 - **Seed 93: a value that had been freed was listed again.** Its owner was cut off and expelled, and its ticket was then spent. The other keeper and a third host were killed just before the owner returned with that ticket.
   [Settling](../superseded/settling.md) mends that, and the judge [now sees it at once](test-changes.md#an-ended-ticket-that-holds-its-value-again).
 - **Seed 92: a cancel timed out** while the backup of a copy that the judge did not know was cut off. [The judge was mended](test-changes.md#the-ticket-of-a-carried-value).
@@ -405,10 +405,10 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 These are known to fall short of a promise or a target, and are documented and not mended:
 
-- A killed node's memory [stays](../../docs/internals/fine-print.md#memory) while a worker there is paused, or only forked children are left. So does the room of a fetch whose worker is paused, [if that has over 8,000 arrays](../decisions/paused-workers.md#what-stays).
+- A killed node's memory [stays](../decisions/paused-workers.md#the-corners) while a worker there is paused, or only forked children are left. So does the room of a fetch whose worker is paused, [if that has over 8,000 arrays](../decisions/paused-workers.md#what-stays).
 - The [rare cases](../../docs/internals/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
 - A put of 1 GB or more that loses its backup [takes over 1 s](../decisions/long-puts.md), since it sends the whole value again.
-- Where nodes share a machine, a freed value [can stay](../../docs/internals/fine-print.md#memory) while the kernel has a packet of it.
+- Where nodes share a machine, a freed value [can stay](../../docs/reference/limits.md#the-hosts-memory) while the kernel has a packet of it.
 - A node's memory for each handle is within its target, and [flat over an hour only to within 1%](../../docs/reference/performance.md).
 - Ids after a restored registry are unlikely to recur, and not certain not to.
 

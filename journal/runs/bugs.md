@@ -580,12 +580,12 @@ With 24 such values of 1 MiB beside 24 live ones, 48 MiB stayed resident. The st
 
 That test failed once after the 10 s had been cut to 5, and then in 5 of 220 copies that were started at staggered times. Every socket was closed, and the punches still failed. They worked as soon as we had sent a packet from every core.
 So the kernel had left the closed socket's buffers for the core that made them, and an idle core never gets round to it. A connection with unread bytes is now disconnected before it is closed, which frees them at once: 0 of 300.
-Buffers that were read in the usual way can be left in the same manner. That needs several nodes on one machine, and is [a known limit](../../docs/internals/fine-print.md#memory), from reading alone.
+Buffers that were read in the usual way can be left in the same manner. That needs several nodes on one machine, and is [a known limit](../../docs/reference/limits.md#the-hosts-memory), from reading alone.
 
 ## A source was believed the second time
 
 CI failed once, on a busy machine, in a test that spoils one byte of a source's memory. The puller refused that chunk and asked the other source, which was slow. So it asked the first again, for the rest.
-Only a whole value was served with the sums that its writer had left, and a part was summed afresh, spoiled byte and all. That needs damage in a host's own memory, which we [don't promise to detect](../../docs/internals/fine-print.md#losing-values).
+Only a whole value was served with the sums that its writer had left, and a part was summed afresh, spoiled byte and all. That needs damage in a host's own memory, which we [don't promise to detect](../../docs/reference/limits.md#what-moorings-will-not-do).
 The rest of a value now has the kept sums too. The test has a slow source as well, with which it failed before the cure. (`bytes_that_no_longer_match_their_kept_checksums_are_not_believed`)
 
 ## A long pull that was answered too quickly

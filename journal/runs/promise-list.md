@@ -6,7 +6,7 @@ summary: "Every promise, with its last verdict under faults."
 # What Moorings promises
 
 Every promise of the brief and of the documents, worded so that it can be checked against a record of calls. The brief is the statement of requirements that Moorings was built to.
-Any other source is in brackets, as a page of `docs/`, whose corners are in [the fine print](../../docs/internals/fine-print.md). Times are for the default settings.
+Any other source is in brackets, as a page of `docs/`, whose corners were in a page called the fine print, and are now in the manual or at the ends of the decisions. Times are for the default settings.
 
 Under each promise are its latest verdict, by a tester that wrote none of the store's code, and how it is checked. A verdict names [the runs](#the-runs) that it rests on, and those give the commit.
 Of the 158 promises, 76 held, 5 held but for a limit, 12 are broken, and 65 have only tests.

@@ -429,7 +429,7 @@ The author's first versions of two new scripts passed with the rule taken out, w
 
 ## Two new keepers that were cut off from each other
 
-With seed 91 of [the harsher mix](audit.md#three-series-of-faults-at-once), two loads timed out and the judge found no cause. [A ticket may wait](../../docs/internals/fine-print.md#waiting) until its value's two hosts
+With seed 91 of [the harsher mix](audit.md#three-series-of-faults-at-once), two loads timed out and the judge found no cause. [A ticket may wait](../decisions/calls-beside-repairs.md#the-corners) until its value's two hosts
 reach each other, but the judge looked only from the caller's host and from the value's *first* owner. Both values had failed over.
 
 | the wait | the keepers then | the cut between them |

@@ -148,16 +148,28 @@ def as_documented(name, thing):
         return name
     signature = inspect.signature(thing)
     bare = [p.replace(annotation=p.empty) for p in signature.parameters.values()]
-    return name + str(inspect.Signature(bare)).replace("<class 'float'>", "float")
+    parameters = str(inspect.Signature(bare)).replace("<class 'float'>", "float")
+    return name + re.sub(r"Ellipsis|<object object at \w+>", "...", parameters)
 
 
 def test_the_reference_has_every_public_name_and_no_other(cluster, a):
     a.send(a, None)
+    team, writer = moorings.Team(a, [a.id]), a.writer("items", cursors=["c"])
+    writer.append(None)
+    reader = a.reader("items", cursor="c")
     examples = {
         "worker": a,
         "handle": a.put(b""),
         "draft": a.create(1),
         "message": a.recv(timeout=10),
+        "writer": writer,
+        "reader": reader,
+        "item": reader.read(),
+        "team": team,
+        "g": team.put_global(np.ones(1), 0, 1),
+        "plan": team.plan(0, 1, np.s_[:]),
+        "block_plan": team.plan_blocks([np.s_[:]], [np.s_[:]], shape=1),
+        "team_writer": team.writer("steps", when_full="drop"),
         "cluster": cluster,
         "node": cluster.nodes[0],
     }
@@ -165,9 +177,60 @@ def test_the_reference_has_every_public_name_and_no_other(cluster, a):
     for word, example in examples.items():
         names = (name for name in dir(example) if not name.startswith("_"))
         public |= {as_documented(f"{word}.{name}", getattr(example, name)) for name in names}
+    public = {re.sub(r"^team\.join", "Team.join", code) for code in public}
     documented = set(re.findall(r"`([^`\n]+)`", prose(ROOT / "docs/reference/api.md")))
     assert not public - documented
     assert not {code for code in documented - public if code.partition(".")[0] in examples}
+
+
+def code_in(page):
+    text = (ROOT / "docs/reference" / page).read_text(encoding="utf-8")
+    return "".join(re.findall(r"(?ms)^```\w+\n(.*?)^```", text))
+
+
+def fortran_in(name):
+    """A source file of the bindings, with all that it includes."""
+    text = (ROOT / "bindings/fortran" / name).read_text()
+    return re.sub(r'include "(.*)"', lambda line: fortran_in(line[1]), text)
+
+
+def statements(fortran):
+    return re.sub(r"&\s+", "", re.sub(r" *!.*", "", fortran))
+
+
+def procedures(fortran, common=""):
+    """Each procedure's arguments, in order, as (name, type and attributes, dimensions)."""
+    parts = re.split(r"(?:subroutine|function) (\w+)\((.*?)\)", statements(fortran))
+    found = {}
+    for name, arguments, body in zip(parts[1::3], parts[2::3], parts[3::3], strict=True):
+        declared = {}
+        for attributes, names in re.findall(r"(?m)^ *(.*) :: (.*)", body + common):
+            for each, shape in re.findall(r"(\w+)(\(.*?\))?", names):
+                declared.setdefault(each, (each, attributes.replace(", target", ""), shape))
+        found[name] = [declared.get(each) for each in re.findall(r"\w+", arguments)]
+    return found
+
+
+def test_the_fortran_reference_declares_every_call_as_the_modules_do():
+    """A generic call must match one of its forms."""
+    source = statements(fortran_in("moorings.f90") + fortran_in("moorings_mpi.f90"))
+    public = re.findall(r"\w+", " ".join(re.findall(r"(?m)^ *public :: (.*)", source)))
+    generics = dict(re.findall(r"interface (\w+)\s+module procedure (.*)", source))
+    real, page = procedures(source), code_in("fortran.md")
+    documented = procedures(page, common=page.partition("subroutine")[0])
+    assert set(documented) == set(public)
+    for name, arguments in documented.items():
+        assert arguments in [real[form] for form in generics.get(name, name).split(", ")], name
+
+
+def test_the_c_reference_declares_every_function_and_struct_as_the_header_does():
+    def declarations(c):
+        c = re.sub(r"(?m)//.*|^#.*", "", c)
+        found = re.findall(r"typedef struct {[^}]*} \w+;|[\w *]+\([^)]*\);", c)
+        return {" ".join(each.split()) for each in found}
+
+    header = declarations((ROOT / "crates/c/include/moorings.h").read_text())
+    assert declarations(code_in("c.md")) == {each for each in header if "_id_length" not in each}
 
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():

@@ -15,6 +15,7 @@
 - [Shuffles](shuffles.md). Random moves for a repair that is stuck, and the layouts that no rule can repair.
 - [Tests by subject](tests-by-subject.md). The Python tests went from 395 files in four folders to 117 in a folder for each subject, with the same tests.
 - [Tests that pass on any machine](any-machine.md). A test that compared a spin with a sleep, and what two cores leave out.
+- [The developers' manual](the-developers-manual.md). Why the protocol's description is ten pages that leave the thresholds out, and what checking it against the code found.
 - [The promises' last exceptions](exceptions.md). What \"final\" can mean, tickets that nobody got, and what no design can know.
 - [The ring and the store under loom](loom.md). The ring and the store in every order of their threads, and twelve bugs planted to test that.
 - [The simulator](simulation.md). A whole cluster from a seed, and its oracle.

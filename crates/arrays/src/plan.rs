@@ -13,7 +13,7 @@ use std::{
 use moorings_client::{
     Description, Error, ErrorKind, Handle, Message, Order, Result, StartedPut, To, Value, Wait,
     Worker, WorkerId,
-    layers::{Piece, Ranks, nonsense, refused, reported},
+    layers::{Piece, Ranks, nonsense, refused},
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ use super::{
     elements::{Source, Target},
     parts::{Part, check_shape},
     regions::{Dims, Region, Span, are_within, counts, size},
-    round::{Backup, Line, may_pass, open, unless_passing},
+    round::{Backup, Line, may_pass, of_gift, open},
     routes::{Route, Section, Trade},
 };
 
@@ -477,8 +477,7 @@ fn fill<'a>(
             Place::Stored(places) => {
                 let value = value.ok_or_else(garbled)?;
                 // The giver's put may have failed since it was sent.
-                unless_passing(worker.admit(&[value], wait.with_grace()))?
-                    .map_err(|error| reported(*rank, &error))?;
+                worker.admit(&[value], wait.with_grace()).map_err(|it| of_gift(*rank, it))?;
                 let nbytes: usize = targets.clone().map(|it| it.nbytes()).sum();
                 if places.len() > 1
                     && nbytes / places.len() <= MOST_MAILED_BYTES

@@ -9,7 +9,8 @@ use moorings_client::{
     Error, ErrorKind, Handle, Message, Order, Result, Select, StartedPut, To, Value, Wait,
     awake_time,
     layers::{
-        Ending, Heading, Packing, Ranks, has_gone, nonsense, out_of_step, refused, without_pausing,
+        Ending, Heading, Packing, Ranks, has_gone, nonsense, out_of_step, refused, reported,
+        without_pausing,
     },
 };
 
@@ -69,6 +70,15 @@ pub(super) fn unless_passing<T>(result: Result<T>) -> Result<Result<T>> {
     match result {
         Err(error) if may_pass(&error) => Err(error),
         result => Ok(result),
+    }
+}
+
+/// For an error in taking that rank's value, which is the giver's unless it may pass or is this worker's own end.
+pub(super) fn of_gift(rank: usize, error: Error) -> Error {
+    if may_pass(&error) || error.kind == ErrorKind::Expelled {
+        error
+    } else {
+        reported(rank, &error)
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 
 use moorings_client::{
     ErrorKind, Handle, Message, Result, Select, To, Value, Wait,
-    layers::{Heading, Ranks, has_gone, nonsense, refused, reported, sleep},
+    layers::{Heading, Ranks, has_gone, nonsense, refused, sleep},
 };
 use moorings_streams::{Terms, Writer};
 
@@ -19,7 +19,10 @@ use super::{
     News, Share,
     layout::{Digest, RankLayout, StepBody, combine, digest_of},
 };
-use crate::{calls::Series, round::may_pass};
+use crate::{
+    calls::Series,
+    round::{may_pass, of_gift},
+};
 
 /// It comes after every call, so news is never taken for a stray, and any rank's leaving stops the thread.
 const LAST: Heading = Heading { number: u64::MAX, own_calls: u64::MAX, plan: None, step: None };
@@ -111,12 +114,7 @@ impl Gatherer {
             return Err(has_gone(rank));
         }
         for handle in &message.handles {
-            self.insist(wait, || worker.admit(&[handle], wait)).map_err(|error| {
-                match error.kind {
-                    ErrorKind::Interrupted => error,
-                    _ => reported(rank, &error),
-                }
-            })?;
+            self.insist(wait, || worker.admit(&[handle], wait)).map_err(|it| of_gift(rank, it))?;
         }
         Ok(message)
     }

@@ -152,7 +152,7 @@ class _Item(_Local):
 
     @property
     def missed(self) -> int:
-        """How many of the items just before this one its cursor, or its plot, never got."""
+        """How many items just before this one its cursor, or a reader with none, never got."""
         return self._native.facts()[3]
 
     @property

@@ -19,6 +19,7 @@
 - [The promises' last exceptions](exceptions.md). What \"final\" can mean, tickets that nobody got, and what no design can know.
 - [The ring and the store under loom](loom.md). The ring and the store in every order of their threads, and twelve bugs planted to test that.
 - [The simulator](simulation.md). A whole cluster from a seed, and its oracle.
+- [The users' manual](the-users-manual.md). Each call has its own entry, the Fortran and C references are checked against the bindings, and the page of fine print is gone.
 - [What looks as if it were written twice](what-was-not-merged.md). The probes for walls and dial-backs, the two checkers and a peer's verdicts look alike, and why each stays apart.
 - [`make test` in lanes](test-lanes.md). Where its 37 minutes went, and what now runs side by side.
 

@@ -1,14 +1,12 @@
----
-topic: Knowing that it works
-summary: "Each call has its own entry, the Fortran and C references are checked against the bindings, and the page of fine print is gone."
----
+--- topic: Knowing that it works summary: "Each call has its own entry, the Fortran and C references are checked against
+the bindings, and the page of fine print is gone." ---
 
 # The users' manual
 
 ## The problem
 
-The manual had been kept short by squeezing its sentences. The table cell for `send` had nine of them, and 9,000 words of
-corner cases lay on one page under `docs/internals`, where no user would look. The Fortran reference named most calls
+The manual had been kept short by squeezing its sentences. The table cell for `send` had nine of them, and 9,000 words
+of corner cases lay on one page under `docs/internals`, where no user would look. The Fortran reference named most calls
 without their arguments. Words such as keeper, log and carried were used long before any user's page explained them.
 
 ## What was chosen
@@ -35,4 +33,5 @@ About a hundred claims were tried on small clusters, and a recovery by hand was 
 - A lone host does make an open ticket if it runs with `--copies 1`.
 - The message of `Unconfirmed` first says "try again", which is its cause's own text, and then "don't repeat it".
 
-Claims about Slurm, spilling, slow hosts and Dask's failures were compared with the other documents and not run again.
+The figures for memory, spilling and saves were compared with the code's constants. Claims about Slurm, failing disks,
+cuts, slow hosts and Dask's failures were only compared with the other documents.

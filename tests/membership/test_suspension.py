@@ -124,6 +124,7 @@ def failures_of(job):
 
 
 @pytest.mark.slow
+@pytest.mark.heavy  # On busy cores its threads queue for the GIL until a send times out.
 @pytest.mark.both_shapes
 def test_a_job_that_is_suspended_with_its_nodes_resumes_with_no_failed_call(start):
     nodes = start(3, expel_after=EXPEL_AFTER_SECONDS).nodes

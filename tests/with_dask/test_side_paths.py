@@ -453,13 +453,15 @@ def test_an_argument_may_wait_for_the_scheduler_for_longer_than_the_ticket_ttl(s
 
 
 KILLED_AFTER_SUBMIT = """
-import os, sys, time
+import os, sys, threading, time
 import distributed, moorings, moorings.dask
 
 worker = moorings.connect(sys.argv[1])
 client = distributed.Client(sys.argv[2])
 moorings.dask.attach(client)
-client.loop.add_callback(time.sleep, 60)
+is_held = threading.Event()
+client.loop.add_callback(lambda: (is_held.set(), time.sleep(60)))
+is_held.wait()
 client.submit(repr, worker.put(bytes(100_000)))
 os._exit(0)
 """

@@ -10,7 +10,7 @@ to machine.csv how it and its link fared in each second, which tells their stall
 burst  `moorings bench burst`, with tiles that fill half of a link. It gives the waits of the hosts
        that last, beside those of plain sockets.
 check  `moorings check load`. Gather every machine's --out, and run `moorings check judge` on them.
-counts, steps  Those loads of `moorings bench`, at their full size and with no fault.
+bound, counts, output, steps  Those loads of `moorings bench`, with no fault unless you give one.
 
 In the first two, a third of the way in, the last machine's node is frozen, and 5 s later killed.
 With --racks, so is every node of its rack, except the first machine's. What follows `--` is for the
@@ -147,6 +147,7 @@ def other_load(options: argparse.Namespace, path: str, _node: subprocess.Popen) 
     command = [executable(), "bench", options.load, f"--node={path}", f"--rank={options.index}"]
     command += [f"--of={options.count}", f"--coordinator={options.first}:{options.port + 3}"]
     command += [f"--duration={options.seconds}", f"--save={options.out}/{options.load}.json"]
+    command += [f"--workers={options.ranks * options.count}"] if options.load == "output" else []
     return subprocess.call([*command, *options.flags])
 
 
@@ -185,7 +186,7 @@ def main() -> int:
     add("--racks", type=int, default=0, help="machine i is in rack i mod this (none)")
     add("--seconds", type=float, default=75, help="of load (75)")
     add("--link-mb-s", type=float, default=150, help="what a link is said to carry (150)")
-    add("load", choices=["burst", "check", "counts", "steps"])
+    add("load", choices=["bound", "burst", "check", "counts", "output", "steps"])
     add("flags", nargs="*")
     options = parser.parse_args()
     options.out.mkdir(parents=True)

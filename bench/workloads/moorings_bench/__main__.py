@@ -7,7 +7,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from . import bound, burst, queues, scale, single_handoffs, sizes, small_puts, streams
+from . import bound, burst, output, queues, scale, single_handoffs, sizes, small_puts, streams
 from .figures import figures
 from .options import parse
 from .run import Run
@@ -20,6 +20,7 @@ _WITH_THEIR_OWN_RUNS = {
     "bound": bound,
     "burst": burst,
     "handoffs": single_handoffs,
+    "output": output,
     "puts": small_puts,
     "queue": queues,
     "sizes": sizes,

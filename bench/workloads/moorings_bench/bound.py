@@ -2,11 +2,10 @@
 
 All ranks compute in slices, with a spinning barrier after each. A step begins with an exchange, in
 which every rank gives 1 MB to its neighbour on the next host. What a step takes beyond the slowest
-rank's computing is lost to the model.
+rank's computing is lost to the model. Ranks of different machines meet only at a step's end.
 """
 
 import contextlib
-import mmap
 import os
 from argparse import Namespace
 from collections.abc import Iterator
@@ -18,11 +17,13 @@ import numpy as np
 
 import moorings
 
+from .barriers import Barrier, MachinesBarrier
 from .bound_ways import NoExchange, OverSockets, ThroughTheStore, Way
 from .crew import Crew
+from .figures import merge_gates
 from .payload import Payload, offsets
 from .run import await_memory, say
-from .stage import Stage, cores_of_hosts, cpu_seconds
+from .stage import MACHINE_STATES, Stage, cores_of_hosts, cpu_seconds, machine_seconds
 from .table import gate_line, heading, wait_rows
 from .team import Failed
 from .timing import summarise
@@ -32,26 +33,25 @@ SLICES = 50  # Of a step.
 STEP_S = SLICES * SLICE_S
 ALONE, SOCKETS, STORE, HANDOFFS = "no exchange", "sockets", "store", "store and handoffs"
 ROUNDS = 2  # The ways take turns, so that a machine's drift falls on all alike.
-LINE = 16  # Counters to a pair of cache lines.
+PHASES = "exchanged", "computed", "met"
 
 
-class Barrier:
-    """Each rank counts its arrivals in shared memory, and spins until all have caught up."""
+def take_steps(
+    place: int, way: Way, barrier: Barrier, machines: MachinesBarrier, places: list[list[int]]
+) -> list[tuple]:
+    """For each step: when it began, when its exchange, its slices and it ended, and its computing.
 
-    def __init__(self, ranks: int) -> None:
-        self._counts = np.frombuffer(mmap.mmap(-1, 8 * LINE * ranks), np.int64)[::LINE].data
+    `place` is the rank's among those of its machine.
+    """
 
-    def wait(self, rank: int) -> None:
-        counts = self._counts
-        mine = counts[rank] = counts[rank] + 1
-        while min(counts) < mine:
-            pass
+    def meet_everyone() -> None:
+        if place == 0:
+            machines.wait()
+        barrier.wait(place)
 
-
-def take_steps(rank: int, way: Way, barrier: Barrier, places: list[list[int]]) -> list[tuple]:
-    """For each step: when it began, when its exchange ended and it did, and the time computed."""
     steps = []
-    barrier.wait(rank)
+    barrier.wait(place)
+    meet_everyone()
     for of_each_rank in places:
         began = monotonic()
         way.exchange(of_each_rank)
@@ -62,12 +62,14 @@ def take_steps(rank: int, way: Way, barrier: Barrier, places: list[list[int]]) -
                 pass
             computed_s += spent_s
             way.between_slices()
-            barrier.wait(rank)
-        steps.append((began, exchanged, monotonic(), computed_s))
+            barrier.wait(place)
+        sliced = monotonic()
+        meet_everyone()
+        steps.append((began, exchanged, sliced, monotonic(), computed_s))
     return steps
 
 
-def bind_nodes(stage: Stage, cores: list[list[int]]) -> None:
+def bind_nodes(stage: Stage, cores: dict[int, list[int]]) -> None:
     for host, node in stage.local_hosts.items():
         for thread in Path(f"/proc/{node.pid}/task").iterdir():
             with contextlib.suppress(ProcessLookupError):
@@ -75,12 +77,14 @@ def bind_nodes(stage: Stage, cores: list[list[int]]) -> None:
 
 
 def run(options: Namespace, stage: Stage) -> dict:
-    hosts, cores = stage.hosts, cores_of_hosts(stage.hosts)
-    ranks = options.workers or hosts * len(cores[0])
+    hosts, team, shares = stage.hosts, stage.team, cores_of_hosts(len(stage.local_hosts))
+    cores = dict(zip(stage.local_hosts, shares, strict=True))
+    ranks = options.workers or hosts * team.broadcast(len(shares[0]))
     if ranks % hosts:
         raise Failed(f"bound needs as many ranks on each host: give a multiple of {hosts} workers")
     bind_nodes(stage, cores)
-    payload, barrier = Payload(options.seed, options.size), Barrier(ranks)
+    payload, here = Payload(options.seed, options.size), stage.local_workers(ranks)
+    barriers = Barrier(len(here)), MachinesBarrier(team)
     rng = np.random.default_rng(options.seed)
     untimed = round(options.warm_up / STEP_S)
     count = untimed + max(round(options.duration / ROUNDS / STEP_S), 1)
@@ -103,42 +107,68 @@ def run(options: Namespace, stage: Stage) -> dict:
         while turn := parent.recv():
             way = ways[turn[0]]
             way.begin()
-            steps = take_steps(rank, way, barrier, turn[1])
+            steps = take_steps(here.index(rank), way, *barriers, turn[1])
             way.end()
             parent.send(steps[untimed:])
 
-    def node_cpu_s() -> float:
-        return sum(cpu_seconds(node.pid) for node in stage.local_hosts.values())
+    def spent_s() -> np.ndarray:
+        nodes_s = sum(cpu_seconds(node.pid) for node in stage.local_hosts.values())
+        return np.array([nodes_s, *machine_seconds()])
 
-    waits: dict[str, list[float]] = {name: [] for name in (ALONE, SOCKETS, STORE, HANDOFFS)}
-    losses: dict[str, list[float]] = {name: [] for name in waits}
-    node_s = dict.fromkeys(waits, 0.0)
-    with Crew(range(ranks), job) as crew, moorings.connect(stage.address_of(0)) as observer:
-        values_before = observer.stats()["values"]
-        crew.tell(list(crew.hear().values()))
-        for name in ROUNDS * list(waits):
+    turns: dict[str, list] = {name: [] for name in (ALONE, SOCKETS, STORE, HANDOFFS)}
+    spent = {name: np.zeros_like(spent_s()) for name in turns}
+    address = stage.address_of(here[0])
+    with Crew(here, job) as crew, contextlib.ExitStack() as stack:
+        observer = None if team.rank else stack.enter_context(moorings.connect(address))
+        values_before = observer.stats()["values"] if observer else 0
+        heard = dict(pair for part in team.share([*crew.hear().items()]) for pair in part)
+        crew.tell([heard[rank] for rank in range(ranks)])
+        for name in ROUNDS * list(turns):
             say(stage, f"taking {count} steps with {name}")
-            before = node_cpu_s()
+            before = spent_s()
             crew.tell((name, [offsets(rng, ranks) for _ in range(count)]))
-            began, exchanged, ended, computed_s = np.array(list(crew.hear().values())).T
-            node_s[name] += node_cpu_s() - before
-            start = began.min(axis=1)
-            waits[name] += (exchanged - start[:, None]).ravel().tolist()
-            losses[name] += (ended.min(axis=1) - start - computed_s.max(axis=1)).tolist()
-        gate = await_memory(stage, observer, values_before, monotonic())
+            steps = np.array(list(crew.hear().values()))
+            steps[..., :-1] -= steps[..., :1].min(axis=0)
+            turns[name].append(team.share(steps[..., 1:].tolist()))
+            spent[name] += np.sum(team.share((spent_s() - before).tolist()), axis=0)
+        gates = team.share(await_memory(stage, observer, values_before, monotonic()))
+    ways = {
+        name: _figures(np.concatenate(turns[name], axis=2), spent[name], ROUNDS * count * hosts)
+        for name in turns
+    }
+    result = {key: {name: way[key] for name, way in ways.items()} for key in ways[ALONE]}
+    del result["exchange_ms"][ALONE]
+    round_trip_ms = 1e3 * max(team.share(team.compare_clocks().round_trip))
+    gate = merge_gates(gates)
+    return {"workers": ranks, "round_trip_ms": round_trip_ms, **result, "errors": {}, "gate": gate}
+
+
+def _figures(times: np.ndarray, spent_s: np.ndarray, steps_of_nodes: int) -> dict:
+    """`times` is by machine, rank and step, and counts from that machine's start of the step."""
+    exchanged, sliced, ended, computed_s = np.moveaxis(times, -1, 0)
+    ends = exchanged.max(axis=1), sliced.max(axis=1), ended.min(axis=1)
+    losses = ends[-1].mean(axis=0) - computed_s.max(axis=(0, 1))
+    tails = 1e3 * np.median(np.percentile(ends, [50, 90, 100], axis=1), axis=-1).T
+    shares = spent_s / spent_s[1:].sum()
     return {
-        "workers": ranks,
-        "exchange_ms": {name: summarise(each) for name, each in waits.items() if name != ALONE},
-        "lost_ms": {name: summarise(each) for name, each in losses.items()},
-        "mean_lost_ms": {name: 1e3 * float(np.mean(each)) for name, each in losses.items()},
-        "node_cpu_ms": {name: 1e3 * s / (ROUNDS * count * hosts) for name, s in node_s.items()},
-        "errors": {},
-        "gate": gate,
+        "exchange_ms": summarise(exchanged.ravel().tolist()),
+        "slowest_ms": summarise(ends[0].max(axis=0).tolist()),
+        "lost_ms": summarise(losses.tolist()),
+        "mean_slowest_ms": 1e3 * float(ends[0].max(axis=0).mean()),
+        "mean_lost_ms": 1e3 * float(losses.mean()),
+        "node_cpu_ms": 1e3 * float(spent_s[0]) / steps_of_nodes,
+        "half_90_all_ms": dict(zip(PHASES, tails.round(1).tolist(), strict=True)),
+        "times_last": np.bincount(ends[1].argmax(axis=0), minlength=len(times)).tolist(),
+        "shares": dict(zip(("nodes", *MACHINE_STATES), shares.round(4).tolist(), strict=True)),
     }
 
 
 def _facts(result: dict) -> Iterator[tuple[str, str]]:
-    for title, key in (("mean ms lost", "mean_lost_ms"), ("a node's CPU ms", "node_cpu_ms")):
+    for title, key in (
+        ("mean slowest ms", "mean_slowest_ms"),
+        ("mean ms lost", "mean_lost_ms"),
+        ("a node's CPU ms", "node_cpu_ms"),
+    ):
         yield f"{title} a step", ", ".join(f"{name} {ms:.2f}" for name, ms in result[key].items())
     yield "memory gate", gate_line(result["gate"])
 

@@ -17,7 +17,7 @@ import numpy as np
 
 from .floor import dial, listen, read_exactly
 from .payload import Payload
-from .plan import BURST_VALUES, Exchange, by_producer
+from .plan import Exchange, by_producer
 from .stage import Stage
 from .timing import sleep_until
 
@@ -27,30 +27,31 @@ GREETING = struct.Struct("qq?")  # The producer, which of its values, and whethe
 def job(stage: Stage, payload: Payload, exchanges: list[Exchange], transfers: int) -> Callable:
     """What each rank's process runs. There is a connection for each transfer of each value."""
     plans = by_producer(exchanges)
+    values_a_step = sum(exchange.start == exchanges[0].start for _, exchange in plans[0])
 
     def play(index: int, parent: Connection) -> None:
         outgoing, incoming = [], []
         with listen(stage.team.ip) as listener:
             parent.send(listener.getsockname())
             addresses = parent.recv()
-            for place, (_, exchange) in enumerate(plans[index][:BURST_VALUES]):
+            for place, (_, exchange) in enumerate(plans[index][:values_a_step]):
                 ends = [((index + 1) % len(plans), False), (exchange.paths[0][0], True)]
                 for rank, consumes in ends[-transfers:]:
                     line = dial(addresses[rank])
                     line.sendall(GREETING.pack(index, place, consumes))
-                    outgoing.append((line, plans[index][place::BURST_VALUES]))
+                    outgoing.append((line, plans[index][place::values_a_step]))
             for _ in outgoing:
                 line = listener.accept()[0]
                 greeting = read_exactly(line, bytearray(GREETING.size))
                 producer, place, consumes = GREETING.unpack(greeting)
-                values = plans[producer][place::BURST_VALUES]
+                values = plans[producer][place::values_a_step]
                 pages = mmap.mmap(-1, max(value.size for _, value in values), mmap.MAP_PRIVATE)
                 buffer = np.frombuffer(pages, np.uint8)
                 buffer[:] = 1
                 incoming.append((line, values, buffer, consumes))
         parent.send(None)
         origin, finishes = parent.recv(), []
-        for step, (_, first) in enumerate(plans[index][::BURST_VALUES]):
+        for step, (_, first) in enumerate(plans[index][::values_a_step]):
             sleep_until(origin + first.start)
             for number in _take_step(step, outgoing, incoming, payload):
                 finishes.append((number, index, monotonic() - origin))

@@ -19,6 +19,7 @@ _DEFAULTS: dict[str, dict] = {
     "steps": {"nodes": 60, "workers": 1000, "memory": GB, "duration": 30.0},
     "burst": {"nodes": 4, "workers": 512, "memory": 4 * GB, "duration": 30.0, "period": 1.0},
     "bound": {"nodes": 4, "memory": GB, "duration": 10.0, "warm_up": 1.0, "rate": 200.0},
+    "output": dict(nodes=4, workers=512, memory=2 * GB, duration=30.0, size=206 * KB, period=1.0),
     "queue": {"nodes": 4, "workers": 64, "memory": GB, "duration": 10.0, "size": KB},
     "stream": dict(nodes=4, workers=16, memory=2 * GB, duration=20.0, size=16 * MB, period=0.5),
     "puts": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "size": KB},
@@ -126,6 +127,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--fault-at", type=float, help="seconds into the timed part (a third of it)")
     add("--racks", type=int, metavar="N",
         help="burst: host i is in rack i mod N, and the last host's whole rack goes")  # fmt: skip
+    add("--told-after", type=float, metavar="SECONDS",
+        help="output: the model hears of the loss so much later (from the store)")  # fmt: skip
     add("--pause-for", type=float, default=10.0, help="seconds, too few to be expelled")
 
     add = parser.add_argument_group(
@@ -151,23 +154,24 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--aimed is for the exchanges of Python workers; leave it out")
     if options.fused and options.workload != "burst":
         parser.error("--fused is for burst; leave it out")
-    if options.workload == "bound" and (
-        options.node or options.native or options.fault or options.aimed
-    ):
-        parser.error(
-            "bound starts its own nodes, and takes no --node, --native, --fault or --aimed"
-        )
+    if options.workload == "bound" and (options.native or options.fault or options.aimed):
+        parser.error("bound takes no --native, --fault or --aimed")
+    if options.told_after is not None and not (options.workload == "output" and options.fault):
+        parser.error("--told-after is for output with a fault; leave it out")
+    steps_together = options.workload in ("burst", "output")
     is_varied = options.native or options.fault or options.aimed or options.of > 1
     if options.workload in ("queue", "stream") and is_varied:
         parser.error(f"{options.workload} runs on one machine, in Python, with no faults or aim")
     if options.workload == "puts" and (options.native or options.fault):
         parser.error("puts has no native workers and no faults; use counts for those")
-    if options.workload == "burst" and (options.native or options.fault in ("pause", "lose")):
-        parser.error("burst has no native workers, and no fault but kill; use counts for those")
+    if steps_together and (options.native or options.fault in ("pause", "lose")):
+        parser.error(
+            f"{options.workload} has no native workers, and no fault but kill; use counts for those"
+        )
     if options.fault_hosts != 1 and (
-        options.fault_hosts < 1 or options.workload == "burst" or options.fault == "lose"
+        options.fault_hosts < 1 or steps_together or options.fault == "lose"
     ):
-        parser.error("--fault-hosts is at least 1, and is not for burst or --fault lose")
+        parser.error("--fault-hosts is at least 1, and is not for burst, output or --fault lose")
     if options.racks is not None and not (
         options.workload == "burst" and options.node and options.racks >= 3
     ):
@@ -204,7 +208,7 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
 
     default(**_DEFAULTS[options.workload])
     default(chains=2048 if options.native else 256)
-    if options.workload == "burst":
+    if steps_together:
         default(idle_floor=options.duration / 3)
     default(period=2.0, size=MB)
     default(idle_floor=min(max(options.duration / 10, 3), 30), fault_at=options.duration / 3)

@@ -153,7 +153,8 @@ impl Line<'_> {
             let rank = all[index];
             let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(&self.ranks.tag) };
             if self.awaited.borrow().is_empty() {
-                all[index..].iter().try_for_each(|&it| worker.keep_track_of(ids[it], self.wait))?;
+                let unheard = Vec::from_iter(all[index..].iter().map(|&it| ids[it]));
+                worker.keep_track_of_all(&unheard, self.wait)?;
                 self.awaited.borrow_mut().extend(all[index..].iter().rev());
             }
             let message = worker.recv_selected(select, self.wait).map_err(|error| {

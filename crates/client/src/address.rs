@@ -13,6 +13,9 @@ use crate::{
     watch::ASK_AGAIN_AFTER,
 };
 
+/// So that a large team's questions don't fill the ring.
+const MOST_ASKED_AT_ONCE: usize = 1024;
+
 /// How long a put waits to learn where a consumer is. That takes one read of the log, and a put
 /// waits again, up to this many times, while that has not been answered.
 const LOOK_FOR_A_CONSUMER: Duration = Duration::from_millis(25);
@@ -117,6 +120,20 @@ impl Worker {
                 _ => return Ok(()),
             }
         }
+    }
+
+    /// The same for many. The node is asked about them together, since a round trip to a busy node is long.
+    pub fn keep_track_of_all(&self, peers: &[WorkerId], wait: Wait) -> Result<()> {
+        let session = self.session();
+        for peers in peers.chunks(MOST_ASKED_AT_ONCE) {
+            let is_new = |peer: &&WorkerId| !session.notices().peers.live.contains(peer);
+            let ask = |&peer| session.start(|| Ok(Call::Holder(Address::Id(peer))));
+            let asked = peers.iter().filter(is_new).map(ask).collect::<Result<Vec<_>>>()?;
+            // The node answers in order, so this waits behind them all, and the rest are then known.
+            peers.iter().rev().try_for_each(|&peer| self.keep_track_of(peer, wait))?;
+            drop(asked);
+        }
+        Ok(())
     }
 
     /// Whether `to` is a name that may have been taken over a second ago, unknown to the node.

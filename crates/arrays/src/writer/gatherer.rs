@@ -77,7 +77,7 @@ impl Gatherer {
     /// The stream's writer is dropped as this returns, which is its death unless it has been closed.
     fn gather(&self, wait: Wait) -> Result<()> {
         let Ranks { worker, ids, .. } = &self.calls.ranks;
-        ids.iter().try_for_each(|&id| worker.keep_track_of(id, wait))?;
+        worker.keep_track_of_all(ids, wait)?;
         let writer = self.insist(wait, || Writer::open(worker, &self.name, &self.terms, wait))?;
         self.tell_all(News::Opened { last_step: writer.last_step() });
         let of_ranks = ids.iter().map(|_| RankLayout::default()).collect();

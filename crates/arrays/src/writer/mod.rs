@@ -131,7 +131,7 @@ impl TeamWriter {
         let own_team = |purpose: &str| {
             let name = format!("{purpose} of call {call} of {:?}", team.tag);
             let mut ranks = Ranks::new(&team.worker, team.ids.clone(), team.rank, &name);
-            ranks.kind = "writer";
+            (ranks.kind, ranks.is_led) = ("writer", true);
             ranks.enter(None, None);
             ranks
         };

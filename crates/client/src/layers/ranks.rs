@@ -2,6 +2,7 @@
 //!
 //! Invariant: a rank that will say no more tells those who might wait for it. One that fails tells all, and so does
 //! each that this makes fail, since the first may die meanwhile. They still finish the calls that it had finished.
+//! In a team that [is led](Ranks::is_led), rank 0 alone tells all.
 
 use std::{
     mem,
@@ -35,6 +36,8 @@ pub struct Ranks {
     pub tag: Tag,
     /// What errors call it.
     pub kind: &'static str,
+    /// Rank 0 always listens, and the others hear only from it. So they need tell nobody else of a failure.
+    pub is_led: bool,
     team: TeamId,
     state: Mutex<State>,
 }
@@ -78,7 +81,8 @@ impl Ranks {
     pub fn new(worker: &Worker, ids: Vec<WorkerId>, rank: usize, name: &str) -> Self {
         let team = worker.session().inbox().teams.make(&ids, name);
         let (worker, state) = (worker.clone(), Mutex::default());
-        let ranks = Self { worker, ids, rank, tag: team.tag(), kind: "team", team, state };
+        let (tag, kind) = (team.tag(), "team");
+        let ranks = Self { worker, ids, rank, tag, kind, is_led: false, team, state };
         ranks.add_partners(0..if rank == 0 { ranks.ids.len() } else { 1 });
         ranks
     }
@@ -248,7 +252,8 @@ impl Ranks {
             (state.finished, mem::take(&mut state.partners))
         };
         partners.remove(&self.ids[self.rank]);
-        let told = if has_failed { self.ids.clone() } else { Vec::from_iter(partners.clone()) };
+        let tells_all = has_failed && !self.is_led;
+        let told = if tells_all { self.ids.clone() } else { Vec::from_iter(partners.clone()) };
         let leaving = Leaving { team: self.team, finished, has_failed, end };
         let session = self.worker.session();
         let mut inbox = session.inbox();

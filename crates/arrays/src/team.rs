@@ -100,6 +100,10 @@ impl Team {
         Ok(Self(Series::new(Ranks::new(worker, ids, rank, name))))
     }
 
+    pub fn rank(&self) -> usize {
+        self.0.ranks.rank
+    }
+
     /// Each rank's worker.
     pub fn ids(&self) -> &[WorkerId] {
         &self.0.ranks.ids

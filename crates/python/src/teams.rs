@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use moorings_arrays::{self as arrays, Contribution, Cut, Field, Region, Tile, Turn, Wish};
 use moorings_client::{self as client, ErrorKind, Order, To, Wait};
 use moorings_streams::{Terms, WhenFull};
-use pyo3::{IntoPyObjectExt, exceptions::PyBaseException, prelude::*};
+use pyo3::{IntoPyObjectExt, exceptions::PyBaseException, prelude::*, pybacked::PyBackedStr};
 
 use crate::{
     arrays::Tiling,
@@ -149,8 +149,8 @@ type Boxes = (Vec<[Vec<u64>; 2]>, Vec<Vec<[Option<i64>; 3]>>, Option<Vec<u64>>, 
 #[pymethods]
 impl Team {
     #[new]
-    fn new(worker: &Worker, ids: Vec<String>, name: &str) -> PyResult<Self> {
-        let ids = Vec::from_iter(ids.iter().map(To::from));
+    fn new(worker: &Worker, ids: Vec<PyBackedStr>, name: &str) -> PyResult<Self> {
+        let ids = Vec::from_iter(ids.iter().map(|id| To::Text(id)));
         let team = arrays::Team::new(&worker.worker, &ids, name);
         Ok(Self { worker: worker.worker.clone(), team: team.map_err(raise)? })
     }
@@ -175,6 +175,11 @@ impl Team {
                 .into_py_any(py);
         }
         blocking(py, timeout, join)?.into_py_any(py)
+    }
+
+    #[getter]
+    fn rank_and_size(&self) -> (usize, usize) {
+        (self.team.rank(), self.team.ids().len())
     }
 
     #[getter]

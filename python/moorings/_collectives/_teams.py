@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 from .. import _global_array, _native
@@ -35,14 +36,16 @@ class _Members:
     def __init__(self, worker: Worker, ids: Iterable[str], name: str | None) -> None:
         if not isinstance(name, str | None):
             raise TypeError(f"a team's name is text, such as 'step 7', and not {name!r}")
-        self._adopt(worker, _native.Team(worker, tuple(ids), name or ""), name)
+        self._adopt(_native.Team(worker, tuple(ids), name or ""), name)
 
-    def _adopt(self, worker: Worker, native: _native.Team, name: str | None) -> None:
+    def _adopt(self, native: _native.Team, name: str | None) -> None:
         self._native, self.name = native, name
-        self.ids = tuple(native.ids)
+        self.rank, self.size = native.rank_and_size
+
+    @cached_property
+    def ids(self) -> tuple[str, ...]:
         """Each rank's worker."""
-        self.rank: int = self.ids.index(worker.id)
-        self.size: int = len(self.ids)
+        return tuple(self._native.ids)
 
 
 class Team(_Members):
@@ -71,7 +74,7 @@ class Team(_Members):
         joined again at any time, as after a death, and that makes another team.
         """
         team = Team.__new__(Team)
-        team._adopt(worker, _native.Team.join(worker, (name, rank, size), timeout, False), name)
+        team._adopt(_native.Team.join(worker, (name, rank, size), timeout, False), name)
         team.worker = worker
         return team
 
@@ -174,7 +177,7 @@ class AsyncTeam(_Members):
         """Makes a team of the workers that are waiting under `name`, once each rank is there."""
         call = _native.Team.join(worker.blocking, (name, rank, size), timeout, True)
         team = AsyncTeam.__new__(AsyncTeam)
-        team._adopt(worker.blocking, await worker._run(call), name)
+        team._adopt(await worker._run(call), name)
         team.worker = worker
         return team
 

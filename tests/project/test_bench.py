@@ -93,6 +93,11 @@ def test_burst_goes_on_through_the_loss_of_a_host_and_times_only_the_others():
     assert result["exchange_ms"]["timed steps"]["count"] == 2 * 20
 
 
+def test_output_has_every_step_confirmed_and_read():
+    phases = result_of(launch("output --nodes 3 --workers 6 --period 0.5 --size 64KB"))["phases"]
+    assert list(phases["confirmed"]) == list(phases["read and checked"]) == "-1 0 1 2 3".split()
+
+
 def test_every_rank_of_a_burst_gets_five_values_from_other_hosts():
     step = plan.burst(np.random.default_rng(1), 1.0, payload.MB, (0, 1), workers=512, hosts=4)
     consumers = [exchange.paths[0][0] for exchange in step]

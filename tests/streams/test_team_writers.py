@@ -19,9 +19,9 @@ import moorings
 import moorings.aio
 from arrays.test_teams import SECONDS, on_each
 from moorings import Tile
-from support import await_empty, eventually
+from support import WrongAnswer, await_empty, eventually
 from support.faults import paused
-from support.open_bugs import raising_once
+from support.open_bugs import must_not_raise, raising_once
 from support.tilings import offset_of, random_boxes, random_field, random_slice, random_view
 from support.toolchain import PROGRAMS
 
@@ -213,6 +213,18 @@ def test_a_write_that_timed_out_while_it_took_another_workers_handle_is_repeated
     write_rows(writers, 0)
     close(writers)
     assert steps_in(b.reader("ocean", cursor="out")) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 5941")
+def test_a_step_is_read_from_its_backups_while_a_ranks_host_is_silent(start, connect):
+    nodes = start(2, memory="64MiB").nodes
+    workers = [connect(nodes[rank % 2]) for rank in range(4)]
+    writers = open_writers([moorings.Team(it, [it.id for it in workers]) for it in workers])
+    write_rows(writers, 7)
+    close(writers)
+    field = connect(nodes[0]).reader("ocean", cursor="out").read(timeout=SECONDS).body["sst"]
+    with paused(nodes[1].pid), must_not_raise(moorings.Timeout, moorings.Unavailable):
+        assert (field.read(timeout=1) == 7).all()
 
 
 def test_an_offset_that_changes_in_place_moves_its_tile(a):

@@ -129,6 +129,9 @@ def _parser() -> argparse.ArgumentParser:
         help="burst: host i is in rack i mod N, and the last host's whole rack goes")  # fmt: skip
     add("--told-after", type=float, metavar="SECONDS",
         help="output: the model hears of the loss so much later (from the store)")  # fmt: skip
+    # Gains no speed: it is the harder fault, since rank 0 appends the steps. Off, since a loss as a
+    # rule strikes another host. See journal/runs/two-questions-of-scale.md.
+    add("--reversed", action="store_true", help="output: the team's rank 0 is on the last host")
     add("--pause-for", type=float, default=10.0, help="seconds, too few to be expelled")
 
     add = parser.add_argument_group(

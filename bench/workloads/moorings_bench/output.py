@@ -10,6 +10,7 @@ import math
 import threading
 from argparse import Namespace
 from collections import defaultdict
+from collections.abc import Iterator
 from multiprocessing.connection import Connection
 from time import monotonic, time
 
@@ -31,8 +32,10 @@ from .timing import sleep_until
 NAME, KEEP = "output", 8
 LAG = 2  # In ticks. So the readers come to some confirmed steps only after the loss.
 PEAK = 0.1  # The share of a period after which the loss comes, with the backups on their way.
+WATCHER = 1  # The host from which each step's coming is timed.
 PATIENCE_S = 120
-PHASES = WRITTEN, CONFIRMED, READ, DONE = "written", "confirmed", "read and checked", "done"
+WRITTEN, ADDED, CONFIRMED = "written", "in the stream", "confirmed"
+READ, DONE = "read and checked", "done"
 OPENED, REOPENED, STALLED = "opened", "opened again", "knew of the loss"
 
 # For each phase and tick, how many seconds it took.
@@ -47,7 +50,7 @@ class Output(Burst):
         self.lasting = [rank for rank in range(self.ranks) if not self.is_lost(rank)]
         self.lost = [rank for rank in range(self.ranks) if self.is_lost(rank)]
         self.readers = stage.hosts - len(stage.victims)
-        self.cursors = [f"reader-{host}" for host in range(self.readers)]
+        self.cursors = [*(f"reader-{host}" for host in range(self.readers)), "watcher"]
         self.lost_at = (round(options.fault_at / self.period) + PEAK) * self.period
         is_told = options.fault and options.told_after is not None
         self.told_at = self.lost_at + options.told_after if is_told else math.inf
@@ -77,25 +80,30 @@ class Output(Burst):
     def read(self, worker: moorings.Worker, host: int, origin: float) -> Times:
         band = range(self.ranks * host // self.readers, self.ranks * (host + 1) // self.readers)
         into, times = np.ones((len(band), self.size), np.uint8), Times({READ: {}, DONE: {}})
-        with worker.reader(NAME, cursor=self.cursors[host]) as reader:
-            while True:
-                try:
-                    item = reader.read(timeout=PATIENCE_S)
-                except moorings.PeerGone:
-                    continue
-                if item is None:
-                    return times
-                if item.step != len(times[READ]):
-                    raise Failed(f"step {item.step} came after {len(times[READ])} others")
-                tick = item.body["tick"]
-                sleep_until(origin + (tick + LAG) * self.period)
-                began = monotonic()
-                item.body["field"].read(slice(band.start, band.stop), out=into, timeout=PATIENCE_S)
-                for rank, row in zip(band, into, strict=True):
-                    self.payload.check(row, self.offset_of(rank, tick), self.size)
-                times[READ][tick] = monotonic() - began
-                item.done(timeout=PATIENCE_S)
-                times[DONE][tick] = monotonic() - began
+        for item in _items(worker, self.cursors[host]):
+            if item.step != len(times[READ]):
+                raise Failed(f"step {item.step} came after {len(times[READ])} others")
+            tick = item.body["tick"]
+            sleep_until(origin + (tick + LAG) * self.period)
+            began = monotonic()
+            item.body["field"].read(slice(band.start, band.stop), out=into, timeout=PATIENCE_S)
+            for rank, row in zip(band, into, strict=True):
+                self.payload.check(row, self.offset_of(rank, tick), self.size)
+            times[READ][tick] = monotonic() - began
+            item.done(timeout=PATIENCE_S)
+            times[DONE][tick] = monotonic() - began
+        return times
+
+    def watch_on(self, host: int, parent: Connection) -> None:
+        """A rank's `flush` can't tell when a step came if that was after the next was written."""
+        worker = moorings.connect(self.stage.address_of(host))
+        origin, times = parent.recv(), {}
+        for item in _items(worker, self.cursors[-1]):
+            now = monotonic()
+            with item:
+                times[item.body["tick"]] = now - origin - item.body["tick"] * self.period
+        parent.send({ADDED: times})
+        parent.recv()
 
     def write_on(self, index: int, parent: Connection) -> None:
         worker = moorings.connect(self.stage.address_of(index))
@@ -119,6 +127,7 @@ class Output(Burst):
         with (
             self.fork(self.write_on) as crew,
             Crew(stage.healthy_nodes(), self.read_on) as readers,
+            Crew(stage.local_hosts.keys() & {WATCHER}, self.watch_on) as watchers,
             contextlib.ExitStack() as stack,
         ):
             # Its node asks every other, so there is only one.
@@ -131,18 +140,19 @@ class Output(Burst):
             crew.hear()
             say(stage, f"writing {len(self.ticks)} steps")
             origin, clock = team.agree_on_start(-self.ticks[0] * self.period + 0.5)
-            crew.tell(origin)
-            readers.tell(origin)
+            for each in crew, readers, watchers:
+                each.tell(origin)
             fault = threading.Timer(origin + self.lost_at - monotonic(), self.strike, [crew])
             if options.fault:
                 fault.start()
-            looks = [self.spent(origin + at) for at in (0, self.lost_at - PEAK * self.period)]
+            calm_s = self.lost_at - PEAK * self.period if options.fault else options.duration
+            looks = [self.spent(origin + at) for at in (0, calm_s)]
             if options.fault:
                 fault.join()
                 crew.hear()
                 team.share(None)
                 crew.tell(team.broadcast(int((monotonic() - origin) / self.period) + 2))
-            heard = [*crew.hear().items(), *readers.hear().items()]
+            heard = [pair for each in (crew, readers, watchers) for pair in each.hear().items()]
             hosts = team.gather(_slowest_of_each_host(heard, stage.hosts))
             spent = np.sum(team.share(np.diff(looks, axis=0)[0].tolist()), axis=0)
             if options.fault:
@@ -151,7 +161,7 @@ class Output(Burst):
                 observer.unpublish(NAME)
             team.share(None)
             gates = team.share(await_memory(stage, observer, values_before, monotonic()))
-        shares = (spent / spent[1:].sum()).tolist()
+        shares = (spent / max(spent[1:].sum(), 1e-9)).tolist()
         return {
             "round_trip_ms": 1e3 * max(team.share(clock.round_trip)),
             "tick_0_unix_s": time() - monotonic() + origin,
@@ -175,7 +185,7 @@ class Rank:
         self.out = self.open(OPENED, ids, monotonic())
 
     def open(self, phase: str, ids: list[str], since: float) -> moorings.TeamWriter:
-        self.team = moorings.Team(self.worker, ids)
+        self.team = moorings.Team(self.worker, ids[::-1] if self.load.options.reversed else ids)
         cursors = self.load.cursors
         out = self.team.writer(NAME, keep=KEEP, cursors=cursors, resume=True, timeout=PATIENCE_S)
         self.times[phase][0] = monotonic() - since
@@ -225,6 +235,15 @@ class Rank:
                         note(CONFIRMED, unconfirmed.pop())
 
 
+def _items(worker: moorings.Worker, cursor: str) -> Iterator[moorings.Item]:
+    """Up to the stream's end, across a writer's death."""
+    with worker.reader(NAME, cursor=cursor) as reader:
+        while True:
+            with contextlib.suppress(moorings.PeerGone):
+                yield from iter(lambda: reader.read(timeout=PATIENCE_S), None)
+                return
+
+
 def _slowest_of_each_host(
     heard: list[tuple[int, Times]], hosts: int
 ) -> list[tuple[str, int, int, float]]:
@@ -240,7 +259,7 @@ def _slowest_of_each_host(
 def _phases(rows: list) -> dict:
     """For each phase and tick: the ms until half, 90% and all of the hosts ended, and the last."""
     ends = defaultdict(list)
-    for phase, tick, host, seconds in sorted(rows):
+    for phase, tick, host, seconds in sorted(map(tuple, rows)):
         ends[phase, tick].append((seconds, host))
     phases: dict[str, dict] = defaultdict(dict)
     for (phase, tick), of_hosts in ends.items():
@@ -265,13 +284,13 @@ def table(result: dict) -> str:
     phases = result["phases"]
     lines = [f"{'ms until hosts had ended':26}{'half':>7}{'90%':>7}{'all':>7}{'worst':>7}"]
     worst = {}
-    for name in (OPENED, *PHASES, STALLED, REOPENED):
+    for name in (OPENED, WRITTEN, ADDED, CONFIRMED, READ, DONE, STALLED, REOPENED):
         if timed := [row[:3] for tick, row in phases.get(name, {}).items() if tick >= 0]:
             worst[name] = max(last for *_, last in timed)
             cells = [*np.median(timed, axis=0), worst[name]]
             lines.append(f"{name:26}" + "".join(f"{ms:7.0f}" for ms in cells))
     lines += [f"{name}, by tick: " + " ".join(str(row[2]) for row in phases[name].values())
-              for name in (WRITTEN, CONFIRMED, READ)]  # fmt: skip
+              for name in (WRITTEN, ADDED, CONFIRMED, READ)]  # fmt: skip
     for name, row in result["idle_floor_ms"].items():
         lines.append(f"plain sockets, {name}: " + "{p50:.0f}, {p99:.0f}, {max:.0f}".format(**row))
     lines.append("cores: " + ", ".join(f"{it} {n:.1%}" for it, n in result["shares"].items()))

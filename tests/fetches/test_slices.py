@@ -13,7 +13,7 @@ import pytest
 import moorings
 from moorings._pickling import in_fortran_order
 from support import MB, WrongAnswer, await_empty, demand, leave_out, need_memory, noise
-from support.network import bytes_on_loopback, isolated
+from support.network import isolated, tally_but_for_zeros
 
 GRID = np.arange(60.0).reshape(3, 4, 5)
 DTYPES = ["u1", "i2", ">f4", "f8", "c16", "S3", "M8[s]", "i1,f8"]
@@ -107,6 +107,7 @@ def test_on_a_host_that_has_the_array_a_part_is_a_view_of_it(a):
 def test_a_halo_of_400_mb_on_any_axis_moves_at_most_twice_its_bytes(tmp_path):
     need_memory(2000 * MB)
     elements = noise(400_000_000).view("u8")
+    bytes_on_loopback = tally_but_for_zeros()
     with moorings.LocalCluster(3, memory=1000 * MB) as cluster:
         workers = [moorings.connect(node.address) for node in cluster.nodes]
         for order in "CF":

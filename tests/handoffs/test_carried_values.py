@@ -529,5 +529,6 @@ def test_a_dead_nodes_pin_gives_the_right_bytes_or_an_error(pair):
         fetched.append(handles[1].fetch())
     far.restart()
     assert all(map(np.array_equal, fetched, values))
+    eventually(lambda: not receiver.alive)
     with pytest.raises(moorings.Expelled):
         handles[1].fetch()

@@ -16,9 +16,8 @@ import pytest
 import moorings
 from support import MB, MOORINGS, await_empty, command, eventually, noise, takes
 from support.faults import Saved, loop_slowed, paused
-from support.network import Hosts, cut_off, heal, isolated, members, shell
+from support.network import Hosts, cut_off, heal, isolated, members, shell, tally_but_for_zeros
 from support.open_bugs import begin
-from support.toolchain import need
 
 LONGEST_WAIT_SECONDS = 3
 BOTH_WAYS = [(0, 1), (1, 0)]
@@ -120,16 +119,7 @@ def test_bytes_and_frees_go_round_a_cut_and_go_direct_once_it_heals(tmp_path):
     """With one copy, no other host has the bytes."""
     hosts = Hosts(tmp_path, flags=["--copies=1"])
     a, b, c = hosts.workers
-
-    # A transfer that is late on busy cores starts a trial of speed, which sends the third zeros.
-    need("nft")
-    nft = "PATH=$PATH:/usr/sbin:/sbin ip netns exec h2 nft"
-    rules = "type filter hook input priority 0; @th,2048,128 0 accept; counter name rest;"
-    shell(f"{nft} 'table inet tally {{ counter rest {{}}; chain input {{ {rules} }}; }}'")
-
-    def received_but_for_zeros():
-        listed = subprocess.check_output(f"{nft} -j list counter inet tally rest", shell=True)
-        return json.loads(listed)["nftables"][-1]["counter"]["bytes"]
+    received_but_for_zeros = tally_but_for_zeros(2)
 
     def bytes_through_the_third():
         before = received_but_for_zeros()
@@ -152,16 +142,17 @@ def test_a_fetch_that_is_cut_half_way_carries_on_through_a_third(tmp_path):
     a, b, _ = hosts.workers
     saved = Saved.put(a, 40 * MB).hand(a, b)
     b.flush()
+    at_the_puller, at_the_third = map(tally_but_for_zeros, (1, 2))
     shell("tc -n h0 qdisc add dev eth0 root tbf rate 200mbit burst 256kb latency 50ms")
     with concurrent.futures.ThreadPoolExecutor() as pool:
         fetching = pool.submit(saved.check)
-        eventually(lambda: received_bytes(1) > 10 * MB)
+        eventually(lambda: at_the_puller() > 10 * MB)
         with hosts.losing(*BOTH_WAYS):
-            had = received_bytes(1)
+            had = at_the_puller()
             shell("tc -n h0 qdisc delete dev eth0 root")
             with takes(at_most=LONGEST_WAIT_SECONDS + 1):
                 fetching.result()
-    assert 0 < 40 * MB - had < received_bytes(2) + MB < 40 * MB - had + 5 * MB
+    assert 0 < 40 * MB - had < at_the_third() + MB < 40 * MB - had + 5 * MB
 
 
 @pytest.mark.parametrize("fate", ["killed", "paused", "cut off"])

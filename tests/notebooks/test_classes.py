@@ -527,6 +527,7 @@ def test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one(cluster)
         assert child.wait(60) == 0
 
 
+@pytest.mark.heavy
 def test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time(cluster):
     program = """
         import enum, signal, sys, moorings

@@ -104,20 +104,24 @@ async def test_an_exchange(cluster, c):
 @on_a_loop
 async def test_async_for_ends_at_close_and_leaves_no_thread_or_descriptor(cluster, a):
     async def collect(worker):
-        return [message.body async for message in worker]
+        async for message in worker:
+            bodies.append(message.body)
 
     def footprint():
         return psutil.Process().num_threads(), psutil.Process().num_fds()
 
-    before = footprint()
+    before, bodies = footprint(), []
     async with await aio.connect(cluster.nodes[1].address) as b:
         collecting = asyncio.create_task(collect(b))
         for number in range(5):
             a.send(b, number)
             await asyncio.sleep(0.05)
-        a.flush()
+        async with asyncio.timeout(10):
+            while len(bodies) < 5:
+                await asyncio.sleep(0.01)
         await asyncio.sleep(0.2)
-    assert await collecting == list(range(5))
+    await collecting
+    assert bodies == list(range(5))
     await b.close()
     with pytest.raises(moorings.Refused, match="closed"):
         await b.put(b"late")

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import mmap
 import os
 import random
@@ -72,6 +73,23 @@ def bytes_on_loopback():
     """In both directions, with every header."""
     lines = Path("/proc/net/dev").read_text().splitlines()
     return next(int(line.split()[1]) for line in lines if line.split()[0] == "lo:")
+
+
+def tally_but_for_zeros(host=None):
+    """Gives a function that says how many bytes this host, or else loopback, has received since.
+
+    A transfer that is late on busy cores starts a trial of speed, whose zeros are left out.
+    """
+    need("nft")
+    nft = "PATH=$PATH:/usr/sbin:/sbin " + ("nft" if host is None else f"ip netns exec h{host} nft")
+    rules = "type filter hook input priority 0; @th,2048,128 0 accept; counter name rest;"
+    shell(f"{nft} 'table inet tally {{ counter rest {{}}; chain input {{ {rules} }}; }}'")
+
+    def received():
+        listed = subprocess.check_output(f"{nft} -j list counter inet tally rest", shell=True)
+        return json.loads(listed)["nftables"][-1]["counter"]["bytes"]
+
+    return received
 
 
 def shell(script):

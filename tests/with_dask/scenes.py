@@ -6,6 +6,7 @@ import os
 import signal
 import time
 
+import dask
 import distributed
 import numpy as np
 import pytest
@@ -43,7 +44,12 @@ def dask_on(cluster, hosts=(1, 2), attach=True, **left):
     scheduler = {"cls": Scheduler, "options": {"host": "127.0.0.1", "dashboard_address": ":0"}}
     workers = {"left": on(cluster.nodes[hosts[0]]), "right": on(cluster.nodes[hosts[1]])}
     workers["left"]["options"] |= left
-    with SpecCluster(workers, scheduler) as dask_cluster, Client(dask_cluster) as client:
+    with (
+        # Or Dask closes a nanny for good that has no worker 15 s after one of its workers died.
+        dask.config.set({"distributed.deploy.lost-worker-timeout": "1 hour"}),
+        SpecCluster(workers, scheduler) as dask_cluster,
+        Client(dask_cluster) as client,
+    ):
         client.wait_for_workers(2)
         if attach:
             moorings.dask.attach(client)

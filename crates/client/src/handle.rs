@@ -4,7 +4,6 @@
 //! no node knows of it. It never changes back.
 
 use std::{
-    cell::Cell,
     fmt,
     sync::{
         Arc,
@@ -46,23 +45,7 @@ pub struct Handle {
 // Millions are live at once.
 const _: () = assert!(size_of::<Handle>() <= 72);
 
-thread_local! {
-    /// See [`Handle::reuse_list`].
-    static EMPTY_LIST: Cell<Vec<Handle>> = const { Cell::new(Vec::new()) };
-}
-
-const LONGEST_REUSED_LIST: usize = 16;
-
 impl Handle {
-    /// Drops these handles, and has this thread's next message use their list. A worker that has just
-    /// woken finds nothing of the allocator in its caches.
-    pub fn reuse_list(mut list: Vec<Self>) {
-        list.clear();
-        if (1..=LONGEST_REUSED_LIST).contains(&list.capacity()) {
-            let _ = EMPTY_LIST.try_with(|empty| empty.set(list));
-        }
-    }
-
     /// Takes charge of a handle that the node has given to `worker`.
     pub(crate) fn adopt(worker: &Worker, held: protocol::Handle, label: &Label) -> Self {
         Self {
@@ -111,8 +94,7 @@ impl Handle {
         held: &[protocol::Handle],
         mut bytes: &'a [u8],
     ) -> Result<(Vec<Self>, &'a [u8])> {
-        let mut handles = EMPTY_LIST.try_with(Cell::take).unwrap_or_default();
-        handles.reserve_exact(held.len());
+        let mut handles = Vec::with_capacity(held.len());
         for &next in held {
             let Ok((label, rest)) = postcard::take_from_bytes(bytes) else {
                 worker.session().drop_all(&held[handles.len()..]);

@@ -455,11 +455,6 @@ pub struct Inlet {
 }
 
 impl Inlet {
-    pub fn next_address(&self) -> usize {
-        let ring = &raw const self.session.shared.to_worker[self.which];
-        ring as usize + 128 + self.read as usize % RING_BYTES
-    }
-
     /// Whether the node has written more, or has more that did not fit.
     pub fn has_more(&self) -> bool {
         let writer = &self.session.shared.to_worker[self.which].writer;

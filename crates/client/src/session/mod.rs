@@ -374,9 +374,7 @@ impl Session {
             }
             match listening.take() {
                 Some((heard, key)) if std::ptr::eq(heard, signal) => {
-                    let (sleep, soon) = (timer.next_sleep(what)?, self.wanted_on_waking(signal));
-                    signal.wait(key, sleep);
-                    soon.into_iter().for_each(read_ahead);
+                    signal.wait(key, timer.next_sleep(what)?)
                 }
                 // A poll must not listen.
                 _ if wait.has_run_out() => _ = timer.next_sleep(what)?,
@@ -388,48 +386,6 @@ impl Session {
                 _ => listening = Some((signal, signal.listen())),
             }
         }
-    }
-}
-
-#[allow(unsafe_code)]
-fn read_ahead(address: usize) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    if address != 0 {
-        // SAFETY: it never faults.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(address as *const i8) };
-    }
-}
-
-impl Session {
-    /// A trial: the addresses that a thread touches first. `AHEAD` names more of them.
-    #[allow(unsafe_code)]
-    fn wanted_on_waking(&self, signal: &Signal) -> [usize; 24] {
-        unsafe extern "C" {
-            fn dlsym(within: usize, name: *const std::ffi::c_char) -> usize;
-        }
-        static NAMED: OnceLock<Option<[usize; 16]>> = OnceLock::new();
-        let named = NAMED.get_or_init(|| {
-            let mut named = [0; 16];
-            for (place, name) in named.iter_mut().zip(std::env::var("AHEAD").ok()?.split(' ')) {
-                // SAFETY: a trial.
-                *place = unsafe { dlsym(0, std::ffi::CString::new(name).ok()?.as_ptr()) };
-            }
-            Some(named)
-        });
-        let mut all = [0; 24];
-        let Some(named) = named else { return all };
-        all[0] = &raw const self.end as usize;
-        all[1] = Arc::as_ptr(&self.shared) as usize;
-        all[2] = self.shared.news_signal() as *const _ as usize;
-        all[3] = signal as *const _ as usize - 64;
-        if let Ok(mut inbox) = self.inbox.try_lock() {
-            all[4] = &raw const *inbox as usize;
-            all[5] = inbox.inlet.next_address();
-            all[6] = inbox.reader.buffer().as_ptr() as usize;
-        }
-        all[7] = IS_INSIDE.with(|it| it.as_ptr() as usize);
-        all[8..].copy_from_slice(named);
-        all
     }
 }
 

@@ -52,16 +52,14 @@ def lanes_with_time_limits() -> list[Lane]:
     if cores < 16:
         return [["test-expected", "test-rust", "test-slow", "test-fast"]]
     # A slow test uses about a sixth of a core, another Python test half of one, and a Rust test
-    # one. So half of the cores are left for bursts.
-    slow = min(cores, 32)
-    fast = slow * 5 // 8
-    rust = fast // 2
+    # one. So half of the cores are left for bursts, and both lanes end at about the same time.
+    jobs = min(cores, 32) * 5 // 8
     return [
-        [f"test-slow JOBS={slow}"],
+        [f"test-slow JOBS={jobs}"],
         [
-            f"test-expected JOBS={fast}",
-            f"test-rust RUST_TEST_THREADS={rust}",
-            f"test-fast JOBS={fast}",
+            f"test-expected JOBS={jobs}",
+            f"test-rust RUST_TEST_THREADS={jobs // 2}",
+            f"test-fast JOBS={jobs}",
         ],
     ]
 

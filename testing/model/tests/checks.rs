@@ -133,6 +133,15 @@ fn pass(part: &str, checks: &[Check]) {
     }
 }
 
+/// In turn, the large checks of one part would go on for minutes after all the others.
+fn pass_side_by_side(part: &str, checks: &[Check]) {
+    std::thread::scope(|threads| {
+        for check in checks.chunks(1) {
+            threads.spawn(|| pass(part, check));
+        }
+    });
+}
+
 /// Adds a line to the list that `make test` ends with.
 fn leave_out(part: &str, checks: &[Check]) {
     if let Some(path) = std::env::var_os("LEFT_OUT").filter(|_| !checks.is_empty()) {
@@ -156,7 +165,7 @@ macro_rules! part {
             fn keeps_the_promises() {
                 pass(stringify!($part), &[$($small),+]);
                 if moorings_model::threads() >= 16 {
-                    pass(stringify!($part), &[$($large),*]);
+                    pass_side_by_side(stringify!($part), &[$($large),*]);
                 } else {
                     leave_out(stringify!($part), &[$($large),*]);
                 }

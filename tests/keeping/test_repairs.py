@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import functools
 import itertools
 import json
 import math
@@ -520,11 +519,16 @@ def test_groups_are_shuffled_in_a_job_with_no_memory_to_spare(start, connect):
     first, second, third, doomed = nodes = start_in_turn(start, sizes)
     workers = {node: connect(node) for node in nodes}
 
-    def put_on(owner, backup, size):
-        put = functools.partial(Saved.put, workers[owner], size * MB, 30, workers[backup].id)
-        return kept_by([owner, backup], put, 120)
+    def put_all():
+        """All or none: left for a second, the first backup moves to where the next must go."""
+        held = []
+        for owner, backup, size in (first, doomed, 17), (third, second, 16), (first, third, 6):
+            held.append(Saved.put(workers[owner], size * MB, 30, workers[backup].id))
+            if held[-1].handle.hosts != [owner.id, backup.id]:
+                return None
+        return held
 
-    held = [put_on(first, doomed, 17), put_on(third, second, 16), put_on(first, third, 6)]
+    held = eventually(put_all, 120)
     doomed.kill()
     declare_dead(doomed.id, first)
     eventually(lambda: len({*held[0].handle.hosts} - {doomed.id}) == 2, 90)

@@ -307,18 +307,23 @@ fn tiles_heard(line: &Line) -> Result<Vec<Handle>> {
 
 fn decide(questions: &[Message]) -> Result<Vec<Answer>> {
     let (mut wishes, mut tiles, mut writers) = (Vec::new(), Vec::new(), Vec::new());
+    let mut first_writer = None;
     for (rank, message) in questions.iter().enumerate() {
         match open::<Result<_>>(message)?.map_err(|error| reported(rank, &error))? {
             Question::Plan(wish) if wishes.len() == rank => wishes.push(wish),
             Question::Tile(tile) if tiles.len() == rank => {
                 tiles.push((tile, message.handles.first()))
             }
-            Question::Writer(name, terms) if writers.len() == rank => writers.push((name, terms)),
+            // Only whether it agrees is kept, since every rank names every cursor.
+            Question::Writer(name, terms) if writers.len() == rank => {
+                let own = (name, terms);
+                writers.push(*first_writer.get_or_insert_with(|| own.clone()) == own);
+            }
             _ => return Err(out_of_step(rank)),
         }
     }
-    if let Some(first) = writers.first() {
-        return match writers.iter().position(|other| other != first) {
+    if !writers.is_empty() {
+        return match writers.iter().position(|agrees| !agrees) {
             None => Ok(vec![Answer::Nothing; writers.len()]),
             Some(rank) => Err(refused(format!(
                 "rank {rank} opens a writer with other arguments than rank 0; give all the same"

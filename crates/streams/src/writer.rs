@@ -157,8 +157,10 @@ impl Writer {
         Err(match error.kind {
             ErrorKind::Timeout if unsent.is_some() => added_nothing(error),
             ErrorKind::Timeout | ErrorKind::Unavailable if unsent.is_none() => {
+                // Its own advice is to try again.
+                let cause = error.message.split("; try again").next().unwrap_or_default();
                 let message =
-                    format!("{error}. The append goes on: call `flush`, and don't repeat it");
+                    format!("{cause}. The append goes on: call `flush`, and don't repeat it");
                 Error::new(ErrorKind::Unconfirmed, message)
             }
             _ => error,

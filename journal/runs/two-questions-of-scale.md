@@ -20,3 +20,6 @@ A step needs every rank, so no step of the old team can be confirmed after the l
 - A step is **confirmed** once any rank's `flush` has returned after it. It is **lost** unless every reader gets it, as it was first written, with every byte right. The readers stay two steps behind, so that they read some confirmed steps only after the loss.
 - **The model goes on** as a new team of the ranks that are left, which takes over the lost tiles and opens a writer with `resume=True`. Its launcher may tell it to, or it may wait for the store's `PeerGone`, which comes with the expulsion. Both are timed.
 - A **wait** is any call on a host that lasts: a `write`, the time until its step is confirmed, a reader's read of a confirmed step, and the opening of the new writer.
+
+**A third, smaller question: do the promises hold for long values on lossy links, through a cut of power?** [Lent pages](checking-lent-pages.md) have met faults only on loopback and in namespaces, where both ends share a kernel and a killed node's connections are reset.
+Six machines answer it, as in the check's default cluster.

@@ -17,6 +17,7 @@ ROOT = Path(__file__).resolve().parents[1]
 COMMAND = Path(sys.executable).with_name("moorings")
 SCRIPTS = {
     ROOT / "python/moorings/_native.abi3.so": ROOT / "crates/python/hot.ld",
+    COMMAND: ROOT / "crates/cli/hot.ld",
 }
 LOAD = (
     "bench counts --nodes 8 --workers 40 --handles 12000 --values 400 --rate 5000 --puts 15 "

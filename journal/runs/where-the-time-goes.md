@@ -182,3 +182,41 @@ The typical exchange is 5 to 11% shorter in the quiet pairs. **The p99 shows no 
 | [more or less priority for the nodes](../decisions/ordinary-python.md) | it more than doubled the wait |
 
 [Performance](../../docs/reference/performance.md) has the runs beside f7ed91f. Its workers still take one to two cores less than ours.
+
+## Four nodes: each microsecond that is left
+
+This is `counts --nodes 4 --duration 10` on 32 AMD cores, with LTO. The profile is 3 s of a run that lost 1.5% of its time to the machine's host. It is of dfe92152 with [its functions ordered](../decisions/pages-of-a-handoff.md), which made no difference here.
+All of the load's CPU is divided by its 200,000 handoffs a second, so the rows include its 5,100 fetches a second.
+
+| | µs a handoff | the most of it |
+| --- | --- | --- |
+| workers: the interpreter | 49 | running bytecode 15, and allocating 4. Most is the benchmark's own loop; 1 to 3 are our two Python functions. |
+| workers: the kernel | 17 | one sleep for each handoff |
+| workers: our extension | 13.5 | 4.6 in the three functions that run first after a sleep |
+| workers: the C library | 3.7 | `malloc` 1.1 |
+| workers: heartbeats | 1.4 | eight wake-ups a second |
+| loops: our code, and the C library | 11.4 | lists and holds 3.3; looking at all 250 workers' rings 0.6 |
+| loops: the kernel | 6.1 | |
+| the threads that wake workers | 10.9 | nearly all in the kernel |
+| transfers | 2.1 | |
+| **all** | **115** | 23 cores |
+
+So the kernel takes about 35 µs, mostly for sleeps and wake-ups, and our own code about 25. [What the workers take beyond f7ed91f's](../decisions/pages-of-a-handoff.md#the-gap) is 7 to 11 µs, of which about half pays for two promises. None of four ways to win some back showed a gain worth keeping.
+
+The quietest run, of dfe92152 itself, lost 0.2% of its time. A process read every thread's counters beside it, which may have lengthened the tail.
+
+| one 1 MB exchange, ms | typical | p90 | p99 |
+| --- | --- | --- | --- |
+| `put` | 3.65 | 6.9 | 12.5 |
+| the handle travels | 1.50 | 3.0 | 6.7 |
+| `fetch` | 0.72 | 1.6 | 4.7 |
+| **all, with the start and the check** | **6.8** | | **21.1** |
+| plain sockets beside the load | | | 7.2 |
+| the same on the idle machine | | | 1.9 |
+
+**What stands in the way on four nodes is the loops, and not a full machine.** The cores were 25% idle. But the four loops ran for 3.49 cores and waited for 0.5 more, so **they all but never slept.** Each carries 50,000 handoffs a second, at 17 µs.
+Whatever comes to a loop therefore waits for a turn to end, and an exchange comes to one seven times. A handle takes 1.5 ms for two of those and a wake-up, and a put 3.65 ms for four. We did not time the turns themselves.
+On 60 nodes it is the other way round: 9% of the cores were idle, and 37 of the loops were waiting for one.
+
+The target is half of f7ed91f's 7.8 ms, which is about half of what plain sockets took beside this load. Cheaper workers would probably do little for it on four nodes. It needs a loop that looks at puts and fetches between one worker's handoffs and the next's, or more than one loop for a node of 250 workers.
+Neither was built. The first changes the order of a node's work, and the second is a new design.

@@ -955,3 +955,4 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 5831: code in a save named a class that had moved](5831-stored-code-named-a-moved-class.md)
 - [Bug 5851: a host in a line was asked for a stripe that it had yet to offer](5851-a-stripe-is-asked-for-before-it-is-on-offer.md)
 - [Bug 5911: a rank that was expelled in a plan's run raised `Refused`, and blamed another rank](5911-an-expelled-rank-blames-another.md)
+- [Bug 5941: a reader of a step waits for a silent host, though the backup has its tiles](5941-a-step-waits-for-a-silent-owner.md) **Open.**

@@ -139,6 +139,7 @@
 - [Stripes from 4 MiB, and a thread for each](shorter-stripes.md). Stripes from 4 MiB, and why not eight of them.
 - [The CPU of a handoff, and the queue that it makes](cpu-of-a-handoff.md). Why the cores stay at 30, and a line of wake-ups that was removed.
 - [The fused put and send](fused.md). How a put's future travels, delivery with a pin, and why delivery by the backup was not kept.
+- [The pages of a handoff](pages-of-a-handoff.md). Where the workers' CPU beyond f7ed91f's goes. Ordering functions gained under 2% with LTO, and reusing buffers and reading ahead gained nothing.
 - [The small values in a burst](small-values-in-a-burst.md). A flat profile, and four trials with no gain.
 - [The trips of a put](trips-of-a-put.md). What each trip through a loop costs a put, why urgent output leaves first, and why ready room and leases do not pay.
 - [Where one exchange's microseconds go](cold-hops.md). Where one exchange's microseconds go, through each interface.

@@ -1,5 +1,7 @@
---- topic: Knowing that it works summary: "Each call has its own entry, the Fortran and C references are checked against
-the bindings, and the page of fine print is gone." ---
+---
+topic: Knowing that it works
+summary: "Each call has its own entry, the Fortran and C references are checked against the bindings, and the page of fine print is gone."
+---
 
 # The users' manual
 

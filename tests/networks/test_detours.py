@@ -195,6 +195,7 @@ def test_long_messages_arrive_soon_after_the_only_third_is_restarted(tmp_path):
                 assert receiver.recv(timeout=30).body == body
 
 
+@pytest.mark.heavy
 @isolated
 def test_two_racks_that_are_cut_apart_find_the_one_host_that_reaches_both(tmp_path):
     hosts = Hosts(tmp_path, count=13)

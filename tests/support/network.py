@@ -186,12 +186,24 @@ class Hosts:
     @contextlib.contextmanager
     def losing(self, *directions):
         """Drops every packet from the first host of each of these pairs to the second."""
-        entries = [(source, f"{self.addresses[to][0]} dev eth0") for source, to in directions]
-        for source, entry in entries:
-            shell(f"ip -n h{source} neighbour replace {entry} lladdr {NOBODY} nud permanent")
+        self._change_neighbours(directions, "replace", f"lladdr {NOBODY} nud permanent")
         yield
-        for source, entry in entries:
-            shell(f"ip -n h{source} neighbour delete {entry}")
+        self._change_neighbours(directions, "delete")
+
+    def _change_neighbours(self, directions, verb, details=""):
+        """All at once, or a search could find a way round that is just about to be cut too."""
+        batches = {
+            source: subprocess.Popen(
+                ["ip", "-n", f"h{source}", "-batch", "-"], stdin=subprocess.PIPE
+            )
+            for source in {source for source, _ in directions}
+        }
+        for source, to in directions:
+            line = f"neighbour {verb} {self.addresses[to][0]} dev eth0 {details}\n"
+            batches[source].stdin.write(line.encode())
+        for batch in batches.values():
+            batch.stdin.close()
+        assert not any(batch.wait() for batch in batches.values())
 
     def cut_from_arbiter(self, host):
         """The other hosts can still relay for it."""

@@ -13,6 +13,7 @@ import pytest
 import moorings
 from moorings._pickling import in_fortran_order
 from support import MB, WrongAnswer, await_empty, demand, leave_out, need_memory, noise
+from support.faults import pause
 from support.network import isolated, tally_but_for_zeros
 
 GRID = np.arange(60.0).reshape(3, 4, 5)
@@ -133,8 +134,7 @@ def test_a_part_comes_from_the_other_keeper_when_the_one_that_is_asked_dies(
     backup, far = (1, c) if stored_bytes(a, cluster.nodes[1]) else (2, b)
     handle = passed(a, far, own)
     dying, other = (cluster.nodes[i] for i in ((0, backup) if victim == "owner" else (backup, 0)))
-    for node in dying, other:
-        os.kill(node.pid, signal.SIGSTOP)
+    pause(dying.pid, other.pid)
     with concurrent.futures.ThreadPoolExecutor() as pool:
         part = pool.submit(handle.fetch_slab, np.s_[::-1, 3:9], timeout=20)
         assert not concurrent.futures.wait([part], 0.6).done

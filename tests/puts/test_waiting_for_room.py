@@ -35,6 +35,19 @@ def meanwhile(*loops):
         loop.result()
 
 
+def test_a_call_gives_its_cause_though_its_node_stalls_at_the_deadline(start, connect):
+    (node,) = start(1, copies=1, memory=8 * MB).nodes
+    worker = connect(node)
+    _in_use = worker.create(7 * MB, "u1")
+
+    with ThreadPoolExecutor(1) as pool:
+        began, putting = time.monotonic(), pool.submit(worker.put, bytes(4 * MB), timeout=3)
+        time.sleep(2)
+        with paused(node.pid):
+            time.sleep(max(0, began + 3.2 - time.monotonic()))
+        pytest.raises(moorings.StoreFull, putting.result)
+
+
 def test_a_body_that_its_receivers_store_cannot_take_is_refused_by_send(start, connect):
     cluster = start(2, memory=64 * MB)
     sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))

@@ -8,6 +8,9 @@ use moorings_types::{self as protocol, CallId, Ticket, ValueId};
 use super::{End, Session, Step, spin::spin_until};
 use crate::{Error, ErrorKind, Result, Wait, wait::GRACE};
 
+/// How much longer than [`GRACE`] a node has, if it stalls just as a call's time runs out.
+const STALL_GRACE: Duration = Duration::from_millis(900);
+
 /// What to do, beyond dropping what the answer itself brings, if a call succeeds too late.
 #[derive(Default)]
 pub(crate) enum Undo {
@@ -197,15 +200,26 @@ impl Pending<'_> {
         }
     }
 
-    /// Past the deadline, gives the node a moment to say why the call was waiting.
     fn await_outcome(&mut self, what: &str, wait: Wait) -> Result<Outcome> {
         match self.await_answer(what, wait) {
             Ok(answer) => answer,
-            Err(error) if error.kind == ErrorKind::Timeout => {
-                self.abandon();
-                self.await_answer(what, Wait::at_most(GRACE))?
-            }
+            Err(error) if error.kind == ErrorKind::Timeout => self.ask_why(what, wait),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Past the deadline, gives the node a moment to say why the call was waiting. One that has taken the
+    /// call has a cause to give, so a stall of its own must not make that a plain `Timeout`.
+    fn ask_why(&mut self, what: &str, wait: Wait) -> Result<Outcome> {
+        let session = self.session;
+        let is_all_read = || session.with_outbox(|outbox| outbox.is_all_read());
+        let has_kept_up = is_all_read();
+        self.abandon();
+        match self.await_answer(what, Wait::at_most(GRACE)) {
+            Err(error) if error.kind == ErrorKind::Timeout && has_kept_up && !is_all_read() => {
+                self.await_answer(what, wait.for_at_most(STALL_GRACE))?
+            }
+            answer => answer?,
         }
     }
 

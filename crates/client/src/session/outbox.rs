@@ -79,6 +79,11 @@ impl Outbox {
         self.queue.is_empty()
     }
 
+    /// Whether the node has taken every request so far.
+    pub fn is_all_read(&self) -> bool {
+        self.is_empty() && self.outlet.room().is_ok_and(|room| room == RING_BYTES)
+    }
+
     /// Moves what it can into the ring, and says whether that was everything.
     pub fn drain(&mut self) -> bool {
         if !self.is_empty() {

@@ -1,6 +1,7 @@
 """A client's global arrays, and its part in teams that move a field from rows to columns."""
 
 import contextlib
+import functools
 import os
 import random
 
@@ -79,16 +80,19 @@ class Teammate:
             card.symlink_to("nobody" if is_late else " ".join(id for _, id in peers))
         self.turn += 1
         if life.worker.id in (members := os.readlink(card).split()):
-            self.transpose(moorings.Team(life.worker, members))
+            self.transpose(members)
 
-    def transpose(self, team):
-        side = [3, 20, 70][self.turn % 3]
-        own, shape = slice(team.rank * side, (team.rank + 1) * side), (team.size * side,) * 2 + (7,)
+    def transpose(self, members):
+        side, rank = [3, 20, 70][self.turn % 3], members.index(self.life.worker.id)
+        own, shape = slice(rank * side, (rank + 1) * side), (len(members) * side,) * 2 + (7,)
+        # It is made by its first call, since one that is left unused is refused on every rank.
+        team = functools.cache(lambda: moorings.Team(self.life.worker, members))
 
         def make_plan(_):
-            return team.plan((own.start, 0, 0), (side, *shape[1:]), np.s_[:, own], timeout=TIMEOUT)
+            corner, wanted = (own.start, 0, 0), np.s_[:, own]
+            return team().plan(corner, (side, *shape[1:]), wanted, timeout=TIMEOUT)
 
-        plan = self.carry_through(make_plan, "plan", team=team.ids)
+        plan = self.carry_through(make_plan, "plan", team=members)
         for step in range(STEPS):
             whole = contents(Label("C", (self.turn * STEPS + step) << 24, shape, 0, False))
 
@@ -97,7 +101,7 @@ class Teammate:
                 got.update(digest=digest(np.ascontiguousarray(columns)))
 
             wanted = digest(np.ascontiguousarray(whole[:, own]))
-            self.carry_through(run, "transpose", team=team.ids, step=step, wanted=wanted)
+            self.carry_through(run, "transpose", team=members, step=step, wanted=wanted)
 
     def carry_through(self, attempt, op, **sent):
         while not self.life.is_over.is_set():

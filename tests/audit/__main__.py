@@ -1,21 +1,26 @@
 """make audit AUDIT='PASS-OR-RUN...', or with tests on PYTHONPATH, python -m audit."""
 
 import argparse
+import contextlib
 import gc
+import math
 import os
 import resource
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from . import record
 from .judge import Judge
 from .plans import PASSES, crowded_passes
 from .scenes import SCENES, check_options
+from .streams.runs import STREAMS, streams_options
 
 # When the first process in these ends, so do all the others.
 NAMESPACES = "unshare --mount --pid --kill-child --mount-proc".split()
@@ -23,6 +28,8 @@ OWN_NETWORK = "--map-root-user --net".split()
 ENVIRONMENT = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
 ENVIRONMENT.pop("MOORINGS_NODE", None)
 AUDIT = [sys.executable, "-m", "audit"]
+OTHER_PASSES = {"streams": list(STREAMS), "log": list(SCENES)}
+RUN_CORES, SCENE_CORES, STREAM_CORES = 4, 2, 4
 
 
 def perform(run, folder, options):
@@ -61,53 +68,65 @@ def judge(folder):
     os._exit(bool(verdict.broken))  # Freeing them one by one would take long too.
 
 
-def perform_all(runs, folder, options):
-    """Gives the names of those that failed. Of several machines, the first judges."""
+def perform_and_judge(run, folder, options, cores):
+    """The next run need not wait for the verdict. Of several machines, the first judges."""
 
-    def succeeds(run, *words):
-        words = [*words, "--records", folder / run.name]
-        return subprocess.run(words, env=ENVIRONMENT).returncode == 0
+    def succeeds(*words):
+        return subprocess.run([*words, "--records", folder], env=ENVIRONMENT).returncode == 0
 
-    def perform_one(run):
-        (folder / run.name).mkdir(parents=True)
+    with cores:
+        folder.mkdir(parents=True)
         namespaces = NAMESPACES + ([] if options.machines else OWN_NETWORK)
-        performed = succeeds(run, *namespaces, *AUDIT, *sys.argv[1:], "--inside", run.name)
-        return performed, options.rank == 0 and judges.submit(succeeds, run, *AUDIT, "--judge")
-
-    at_once = 1 if any(run.crowd for run in runs) else options.at_once
-    with ThreadPoolExecutor(at_once) as judges, ThreadPoolExecutor(at_once) as stages:
-        results = list(stages.map(perform_one, runs))
-    return [
-        run.name
-        for run, (performed, verdict) in zip(runs, results, strict=True)
-        if not performed or (verdict and not verdict.result())
-    ]
+        is_performed = succeeds(*namespaces, *AUDIT, *sys.argv[1:], "--inside", run.name)
+    return (options.rank > 0 or succeeds(*AUDIT, "--judge")) and is_performed
 
 
-def check_all(names, folder, options):
-    """Gives the names of those that failed."""
+def holds(words, folder, cores):
+    """For a program that makes its own record, and judges it."""
+    with cores:
+        done = subprocess.run(words, stdout=subprocess.PIPE, env=ENVIRONMENT)
+    (folder / "verdict.txt").write_bytes(done.stdout)
+    verdict = "BROKEN" if done.returncode else "held"
+    print(f"{folder.name}: {verdict}\n{done.stdout.decode()}", flush=True)
+    return done.returncode == 0
 
-    def holds(name):
-        words = [sys.executable, "-m", "moorings.check", *check_options(name)]
-        done = subprocess.run([*words, f"--record={folder / name}"], stdout=subprocess.PIPE)
-        (folder / name / "verdict.txt").write_bytes(done.stdout)
-        print(
-            f"{name}: {'BROKEN' if done.returncode else 'held'}\n{done.stdout.decode()}", flush=True
-        )
-        return done.returncode == 0
 
-    with ThreadPoolExecutor(options.at_once) as pool:
-        return [name for name, held in zip(names, pool.map(holds, names), strict=True) if not held]
+def job_for(name, runs, folder, options):
+    """Gives the cores that it takes, and a function that says whether it has held."""
+    if name in SCENES:
+        words = [sys.executable, "-m", "moorings.check", *check_options(name), f"--record={folder}"]
+        return SCENE_CORES, partial(holds, words, folder)
+    if name in STREAMS:
+        words = [*NAMESPACES, *OWN_NETWORK, sys.executable, "-m", "audit.streams", folder]
+        return STREAM_CORES, partial(holds, [*words, *streams_options(name)], folder)
+    cores = math.inf if runs[name].crowd else RUN_CORES
+    return cores, partial(perform_and_judge, runs[name], folder, options)
+
+
+def failures(jobs, all_cores):
+    """Starts each in turn, once it has its cores. Gives the names of those that failed."""
+    free, verdicts = threading.Semaphore(all_cores), {}
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        for name, (cores, job) in jobs.items():
+            taken = contextlib.ExitStack()
+            for _ in range(min(cores, all_cores)):
+                taken.enter_context(free)
+            verdicts[name] = pool.submit(job, taken)
+    return [name for name, verdict in verdicts.items() if not verdict.result()]
+
+
+def names_by_pass(passes):
+    return {name: [run.name for run in runs] for name, runs in passes.items()}
 
 
 def main():
-    passes = PASSES | crowded_passes()
-    known = [run.name for runs in passes.values() for run in runs]
+    passes = names_by_pass(PASSES | crowded_passes()) | OTHER_PASSES
+    known = [name for names in passes.values() for name in names]
     parser = argparse.ArgumentParser(prog="audit", description=__doc__)
     add = parser.add_argument
-    add("names", nargs="*", help=f"passes {[*passes, 'log']}, or runs {[*known, *SCENES]}")
+    add("names", nargs="*", help=f"passes {[*passes]}, or runs {known}")
     add("--records", type=Path, help="where to keep the records and nodes' logs")
-    add("--at-once", type=int, default=3, help="runs side by side: 4 cores each")
+    add("--at-once", type=int, default=3, help="runs side by side: 4 cores each, or two scenes")
     # Gains a verdict without a new run; the time saved was not measured. Off, since it needs an
     # earlier record. Turn it on after a change to the judge.
     # See journal/runs/audit-second-round.md.
@@ -121,21 +140,19 @@ def main():
     options = parser.parse_args()
     if options.machines and (len(options.machines) < 4 or not options.secret_file):
         parser.error("--machines needs four addresses or more, and --secret-file")
-    passes = {} if options.machines else dict(PASSES)
-    names = options.names or ([*passes, "log"] if passes else ["full"])
-    if unknown := set(names) - {*PASSES, *crowded_passes(), "log", *known, *SCENES}:
+    names = options.names or (["full"] if options.machines else [*PASSES, *OTHER_PASSES])
+    if unknown := set(names) - {*passes, *known}:
         parser.error(f"no pass or run is called {', '.join(unknown)}")
-    scenes = [name for name in SCENES if {name, "log"} & set(names)]
-    names = [name for name in names if name not in ("log", *SCENES)]
-    passes |= crowded_passes(len(options.machines or range(8)), options.share)
-    by_name = {run.name: run for runs in passes.values() for run in runs}
+    crowded = crowded_passes(len(options.machines or range(8)), options.share)
+    by_name = {run.name: run for runs in (PASSES | crowded).values() for run in runs}
     folder = (options.records or Path(tempfile.mkdtemp(prefix="audit-"))).resolve()
     if options.inside:
         return perform(by_name[options.inside], folder, options)
     if options.judge:
         return judge(folder)
-    runs = [run for name in names for run in passes.get(name) or [by_name[name]]]
-    failed = perform_all(runs, folder, options) + check_all(scenes, folder, options)
+    names = [each for name in names for each in passes.get(name, [name])]
+    jobs = {name: job_for(name, by_name, folder / name, options) for name in names}
+    failed = failures(jobs, RUN_CORES * options.at_once)
     success = "The first machine has the verdict." if options.rank else "Every promise held."
     print(f"Failed: {', '.join(failed)}" if failed else success)
     return bool(failed)

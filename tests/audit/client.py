@@ -50,6 +50,8 @@ NAMES = [f"checkpoint/{number}" for number in range(12)]
 PUTS = [(4, 1, 16 * KB), (4, 16 * KB, MB), (0.25, MB, 16 * MB), (0.012, 65 * MB, 140 * MB)]
 FUSED_PUTS = [(2, 1, MB), (0.1, MB, 16 * MB)]
 FIELDS_PER_SECOND = 0.2
+# In a run that has them, the workers take turns to put one of each size.
+GIANTS, SECONDS_PER_GIANT = [2048 * MB, 300 * MB, 1024 * MB, 200 * MB, 600 * MB], 12
 
 
 class Agenda:
@@ -129,6 +131,7 @@ class Life:
         return [
             *[lambda row=row: self.produce_fused(*row) for row in FUSED_PUTS],
             self.produce_field,
+            *[self.produce_giant] * (self.folder / "giants").exists(),
             *[fields.Teammate(self, shared).take_turn] * shared.exists(),
             *[archivist.load_and_save] * archivist.directory.exists(),
         ]
@@ -173,6 +176,15 @@ class Life:
     def produce_field(self):
         if self.await_turn(FIELDS_PER_SECOND):
             self.keep([fields.put_field(self, now() + random.choice([2, 10, 30]))])
+
+    def produce_giant(self):
+        turn = int(now() / SECONDS_PER_GIANT) + 1
+        if self.is_over.wait(turn * SECONDS_PER_GIANT - now()) or self.process.is_ending:
+            return
+        slots = sorted(slot for slot, _ in self.process.peers)
+        if slots[turn % len(slots)] == self.process.slot:
+            label = new_label(GIANTS[turn % len(GIANTS)], now() + 15)
+            self.keep([self.put(label._replace(is_hot=False))])
 
     def produce_fused(self, rate, least, most):
         """The receiver, which need not be the one aimed at, soon has the only handle."""

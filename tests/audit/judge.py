@@ -8,8 +8,8 @@ import numpy as np
 
 from moorings_check.machine import STARVED_SHARE
 
-from . import archive, crowd_checks, lost_names, names
-from .history import CARRIED, GRACE, RECLAIM, History, grouped
+from . import archive, crowd_checks, lost_names, names, safe_messages
+from .history import CARRIED, GRACE, RECLAIM, VOID_GROUP, History, grouped
 from .record import Event
 from .values import MB, TIMEOUT
 
@@ -46,6 +46,7 @@ class Judge:
             check(self)
         crowd_checks.check_handoffs(self)
         archive.check_loads(self)
+        safe_messages.check(self)
 
     def demand(self, promise, holds, *evidence):
         self.checked[promise] += 1
@@ -65,6 +66,8 @@ class Judge:
                 self.demand("exact bytes", read.digest == wanted, read, wanted)
             if (put := history.puts.get(read.value)) and put.error in PUT_ERRORS:
                 self.demand("a failed put fails its handle", not read.digest, read, put)
+        for call in filter(self.failed_puts_in, self.calls):
+            self.demand("a failed put fails its handle", not call.ok, call)
         for read in self.of["read"] + self.of["transpose"]:
             if read.digest:
                 self.demand("exact elements", read.digest == read.wanted, read)
@@ -152,14 +155,26 @@ class Judge:
         made = call if call.op == "read" else self.history.tickets.get(call.ticket)
         return made["values"] if made else [call.value] if call.op == "fetch" else []
 
+    def failed_puts_in(self, call):
+        """Those whose handles this call would store."""
+        values = {"put": call.inner, "dumps": call.get("values"), "publish": call.get("values")}
+        return [self.history.puts[it] for it in values.get(call.op) or () if VOID_GROUP in it]
+
+    def repeats_error(self, call, put):
+        """The put's sender may not have lived to hear of the error, which still needs a cause."""
+        if call.error not in PUT_ERRORS:
+            return False
+        is_unheard = put.end == inf or put.error == "Expelled"
+        as_put = Event(**put | {"error": call.error, "end": min(put.end, call.end)})
+        return self.explains(as_put) if is_unheard else call.error == put.error
+
     def explains(self, call):
         history, made = self.history, self.history.tickets.get(call.ticket)
         put = history.puts.get(call.value)
         if call.op == "fetch" and call.error in PUT_ERRORS and put and put.is_void:
-            # Its sender may not have lived to hear of the error, which still needs a cause.
-            is_unheard = put.end == inf or put.error == "Expelled"
-            as_put = Event(**put | {"error": call.error, "end": min(put.end, call.end)})
-            return self.explains(as_put) if is_unheard else call.error == put.error
+            return self.repeats_error(call, put)
+        if "this value was sent, but its put failed" in (call.why or ""):
+            return any(self.repeats_error(call, put) for put in self.failed_puts_in(call))
         match call.error:
             case "Expelled":
                 return history.may_be_gone(call.worker, call.end)

@@ -20,6 +20,8 @@ class Run(NamedTuple):
     spills: bool = False
     crowd: float = 0  # The share of the full load that runs beside the clients.
     is_basic: bool = False  # It has no fused sends, global arrays, plans or saves.
+    loss: float = 0  # The share of all packets that is lost throughout. It excuses nothing.
+    has_giants: bool = False  # Values of up to 2 GB.
 
 
 def during(seconds, fault):
@@ -336,5 +338,21 @@ PASSES = {
         Run("storm", [storm(200, deaths=False)]),
         Run("deadly-storm", [storm(200, deaths=True)]),
         Run("storm-of-three", [storm(200, deaths=False)], copies=3, flags=ENCRYPTED),
+    ],
+    "third": [
+        Run(
+            "giants",
+            [dead(8, power=True), frozen(8), isolated(8, arbiters=True), keepers_die(10, 4)],
+            hosts=5,
+            flags=("--memory=12GiB",),
+            load=0.3,
+            has_giants=True,
+        ),
+        Run(
+            "lossy",
+            [keepers_die(10, 8), keepers_parted(10, "both"), leader_dies, frozen(8), workers_end],
+            hosts=5,
+            loss=0.01,
+        ),
     ],
 }

@@ -30,12 +30,16 @@ SCENES = {
         ["--hosts=5", "--fused=0.7"],
         ["restart", "lose-two", "pause-host-33", "isolate", "drain", *plan.WORKER_FAULTS],
     ),
+    "bad-links": (
+        [*VOTERS, "--broadcasts=0.2"],
+        ["delay", "corrupt", "slow-and-lose", "kill-leader", "lose-two-apart", "crash"],
+    ),
 }
 
 
 def check_options(name):
     shape, faults = SCENES[name]
-    episodes = [plan.EPISODES[fault] for fault in faults if fault not in plan.WORKER_FAULTS]
+    episodes = [plan.EPISODES[fault] for fault in faults if fault in plan.EPISODES]
     seconds = plan.WARM_UP_S + sum(episode.lasts_s for episode in episodes)
     seed = 1 + list(SCENES).index(name)
     return [*LOAD, *shape, f"--faults={','.join(faults)}", f"--seconds={seconds}", f"--seed={seed}"]

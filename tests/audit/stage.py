@@ -47,6 +47,14 @@ def spoil(file, dice):
             os.pwrite(file, b"spoilt", os.lseek(file, dice.randrange(size - 8), os.SEEK_DATA))
 
 
+def lose_packets(share, prefix=()):
+    """From now on, of all that come to this network namespace, or to the prefix's."""
+    if share:
+        rule = f"numgen random mod 10000 < {round(share * 10000)} counter drop"
+        chain = f"chain in {{ type filter hook input priority 0; {rule}; }}"
+        shell(f"{' '.join(prefix)} nft 'table inet loss {{ {chain}; }}'")
+
+
 class Stage:
     """It acts only on the places that are `here`. On one machine, that is all of them."""
 
@@ -99,7 +107,8 @@ class Stage:
         self.seeds = [f"{self.places[ARBITERS][0]}:{7100 + number}" for number in range(VOTERS)]
         if self.leads:
             run = self.run
-            self.recorder.note("run", name=run.name, hosts=run.hosts, copies=run.copies)
+            facts = {it: getattr(run, it) for it in ("name", "hosts", "copies", "is_basic")}
+            self.recorder.note("run", **facts)
             for number in range(VOTERS):
                 self.launch_arbiter(number)
             eventually(lambda: len(list(self.folder.glob("arbiter-?"))) == VOTERS)
@@ -111,6 +120,8 @@ class Stage:
             shell(f"mount -t tmpfs -o size={self.disk_size} none {self.disk(host)}")
             self.start_node(host)
         self.meet()
+        for place in self.here:
+            lose_packets(self.run.loss, self.places[place][1])
         self.start_clients()
         eventually(lambda: len(list(self.folder.glob("slot-*"))) == len(self.loaders), 60)
         chores = [self.watch, self.weigh] + [self.call_roll] * bool(self.crowd)
@@ -159,6 +170,8 @@ class Stage:
     def start_clients(self):
         if self.run.is_basic:
             (self.folder / "basic").touch()
+        if self.run.has_giants:
+            (self.folder / "giants").touch()
         for slot in self.archivists:
             (self.folder / "shared" / f"saves-{slot}").mkdir(parents=True)
         for slot in self.loaders:
@@ -233,6 +246,8 @@ class Stage:
                     named[holder["name"]].append(value["id"])
         self.recorder.note("ls", start=start, keepers=keepers, short=short, named=named)
         self.listing = list(keepers.values())
+        if self.run.has_giants and keepers:
+            self.listing = [keepers[max(listed["values"], key=lambda it: it["nbytes"])["id"]]]
         return listed
 
     def weigh(self):
@@ -294,7 +309,7 @@ class Stage:
         return self.random.sample([host for host in self.hosts if not self.out[host]], count)
 
     def fellow_keepers(self):
-        """The hosts that keep the most values together, the owner first."""
+        """The hosts that keep the most values together, or the largest giant, the owner first."""
         return list(self.meet(collections.Counter(map(tuple, self.listing)).most_common(1))[0][0])
 
     @contextlib.contextmanager

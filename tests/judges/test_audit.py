@@ -9,7 +9,7 @@ import pytest
 
 from audit import record
 from audit.archive import names_of
-from audit.history import History
+from audit.history import VOID_GROUP, History
 from audit.judge import Judge
 from audit.record import Event
 from support import MB, ROOT, leave_out
@@ -266,6 +266,7 @@ def test_a_crowd_on_several_machines_keeps_every_promise_unless_its_record_is_do
 
 NAMES = names_of(0)
 NEAR, FAR = "n0.1", "n1.1"
+VOID = f"{VOID_GROUP}1"
 
 
 def sound_record():
@@ -320,6 +321,44 @@ def test_a_handle_may_raise_the_error_of_its_put():
     assert not objections(events)
     events["fetch"].update(error="StoreFull")
     assert objections(events) == {"errors have causes"}
+
+
+@pytest.mark.parametrize("key", ["put 0", "publish 0"])
+@pytest.mark.parametrize(
+    ("inner", "error", "promise"),
+    [
+        (VOID, "NotSaved", None),
+        (VOID, "StoreFull", "errors have causes"),
+        (VOID, None, "a failed put fails its handle"),
+        ("v1", "NotSaved", "errors have causes"),
+    ],
+)
+def test_storing_a_failed_puts_handle_must_raise_that_error(key, inner, error, promise):
+    events = sound_record()
+    events["fused put"].update(value=None, error="NotSaved")
+    events["drain"] = Event(op="fault", kind="drain", hosts=[0], start=0, end=4)
+    events["recv"].update(got=[VOID])
+    del events["fetch"], events["read"]
+    facts = {"worker": FAR, "value": None, "name": "n", "version": "v 0", "error": error}
+    facts |= {"inner" if key == "put 0" else "values": [inner]}
+    facts["why"] = error and "this value was sent, but its put failed: "
+    events["use"] = Event(**events[key] | facts)
+    assert objections(events) == {promise} - {None}
+
+
+@pytest.mark.parametrize(
+    ("death", "call", "is_safe"),
+    [(7, None, False), (9, None, True), (7, "flush", True), (7, "publish", True)],
+)
+def test_a_message_may_be_lost_with_its_host_only_until_it_is_safe(death, call, is_safe):
+    events = {key: it for key, it in sound_record().items() if it.op in ("run", "connect")}
+    sent = {"worker": NEAR, "values": [], "number": 0, "frail": True}
+    events["put"] = Event(**sound_record()["put 0"] | {"start": 3, "end": 3})
+    events["send"] = Event(op="send", to=FAR, start=5, end=5, **sent)
+    events["death"] = Event(op="fault", kind="dead", hosts=[0], start=death, end=20)
+    if call:
+        events[call] = Event(op=call, name="n", version="v 0", start=6, end=6.5, **sent)
+    assert objections(events) == ({"safe messages arrive"} if is_safe else set())
 
 
 @pytest.mark.parametrize(

@@ -9,8 +9,9 @@ import moorings
 from support.network import shell
 
 from .. import record
-from . import saves
-from .judge import objections
+from ..stage import lose_packets
+from . import saves, teams
+from .judge import objections, of_dropping
 from .stage import EXPEL_AFTER, Stage
 
 
@@ -26,6 +27,8 @@ def main():
     add("--memory", default="256MiB")
     add("--biggest", type=int, default=1 << 20, help="the bytes of the largest values")
     add("--spill", action="store_true")
+    add("--loss", type=float, default=0, help="the share of all packets that is lost")
+    add("--team", action="store_true", help="a team writes a third stream")
     add("--saves", action="store_true", help="save all the time, and check each save")
     options = parser.parse_intermixed_args()
     folder = options.folder.resolve()
@@ -38,8 +41,10 @@ def main():
             expel_after=EXPEL_AFTER, log_directory=folder / "logs", **settings
         ) as cluster:
             kind = saves.SavingStage if options.saves else Stage
-            stage = kind(folder, cluster, options.seed, options.biggest)
+            stage = kind(folder, cluster, options.seed, options.biggest, options.team)
+            lose_packets(options.loss)
             stage.run(options.faults)
+            stage.weigh()
         if options.saves:
             with (
                 moorings.LocalCluster(hosts=2, memory=options.memory) as later,
@@ -49,7 +54,8 @@ def main():
     events = record.read(folder / "record")
     outcomes = collections.Counter(f"{it.op} {it.error or ''}".strip() for it in events)
     print(dict(sorted(outcomes.items())))
-    found = [*objections(events), *saves.objections(events)]
+    rules = objections, of_dropping, teams.objections, saves.objections
+    found = [it for rule in rules for it in rule(events)]
     print("\n".join(found[:20]) or "Every promise held.")
     return bool(found)
 

@@ -9,14 +9,16 @@ import sys
 import threading
 import time
 import traceback
-import zlib
 from pathlib import Path
+
+import numpy as np
 
 import moorings
 from moorings import PeerGone, StoreFull, Timeout, Unavailable
 
 from ..record import Recorder
-from . import TERMS, place_of
+from . import RANKS, TERMS, place_of
+from .bodies import bytes_for, fields_for, look_at
 
 folder, address, role, stream, seed, biggest = Path(sys.argv[1]), *sys.argv[2:]
 recorder, chance, serials = Recorder(folder / "record"), random.Random(seed), itertools.count()
@@ -41,23 +43,12 @@ def is_over():
     return (folder / "over").exists()
 
 
-def bytes_for(key, size):
-    return zlib.crc32(key.encode()).to_bytes(4) * (size // 4)
-
-
 def new_body(worker):
     """Short or long, with up to two handles."""
     key = f"{seed}/{next(serials)}"
     sizes = chance.choices([8, 2000, 100_000, int(biggest)], k=chance.randrange(3))
     handles = [(size, worker.put(bytes_for(key, size), timeout=20)) for size in sizes]
     return key, (key, bytes_for(key, chance.choice([0, 0, 400, 100_000])), handles)
-
-
-def look_at(body):
-    key, inline, handles = body
-    parts = [(size, handle.fetch(timeout=20)) for size, handle in handles]
-    is_whole = all(part == bytes_for(key, size) for size, part in [(len(inline), inline), *parts])
-    return {"key": key, "is_whole": is_whole}
 
 
 def persist(attempt):
@@ -68,8 +59,10 @@ def persist(attempt):
 
 
 def open_writer(worker, **more):
-    with call("open_writer"):
-        return worker.writer(stream, **TERMS[stream], end=False, timeout=20, **more)
+    with call("open_writer") as got:
+        out = worker.writer(stream, **TERMS[stream], end=False, timeout=20, **more)
+        got["last_step"] = out.last_step
+        return out
 
 
 def flush(out):
@@ -134,6 +127,56 @@ def tasks(worker):
             await asyncio.gather(*[append(out) for _ in range(3)])
 
     asyncio.run(main())
+
+
+def rank(worker, number):
+    """It joins a new team after every error."""
+    while True:
+        with contextlib.suppress(PeerGone, *PASSING):
+            return write_until_over(moorings.Team.join(worker, stream, number, RANKS, timeout=20))
+
+
+def carry_on(op, attempt, **sent):
+    while True:
+        with contextlib.suppress(Timeout, Unavailable), call(op, **sent) as got:
+            return attempt(got)
+
+
+def write_until_over(team):
+    """Rank 0 names the team. It goes on from a little before the stream's last step."""
+    plan = carry_on("plan", lambda _: team.plan((team.rank,), (1,), np.s_[:1,], timeout=20))
+    offer = np.array([chance.getrandbits(40)])
+    (name,) = carry_on("name", lambda _: plan.run(offer, timeout=20).tolist())
+    facts = {"team": name, "rank": team.rank}
+
+    def open_writer(got):
+        out = team.writer(stream, **TERMS[stream], end=False, resume=True, timeout=20)
+        facts["resumed"] = got["resumed"] = -1 if out.last_step is None else out.last_step
+        return out
+
+    def attempt(op, method, *arguments, **options):
+        carry_on(op, lambda _: method(*arguments, **options, timeout=some_timeout()), **facts)
+
+    with carry_on("open_writer", open_writer, **facts) as out:
+        for step in steps_until_over(name, max(0, facts["resumed"] - 1)):
+            facts["step"], width = step, [10, 5000, 10, int(biggest) // 32, 10][step % 5]
+            attempt("write", out.write, fields_for(f"{name}/{step}", team.rank, width), step=step)
+            if chance.random() < 0.1:
+                attempt("team_flush", out.flush)
+            time.sleep(chance.random() / 25)
+        attempt("team_close", out.close)
+
+
+def steps_until_over(team, first):
+    """The first rank to see that it is over picks the last step, beyond where any can be."""
+    card = folder / f"last-step-{team}"
+    for step in itertools.count(first):
+        if is_over():
+            with contextlib.suppress(FileExistsError):
+                card.symlink_to(str(step + 8))
+            if step > int(os.readlink(card)):
+                return
+        yield step
 
 
 def items(reader, cursor):
@@ -211,6 +254,7 @@ threading.excepthook = lambda raised: die(raised.exc_value)
 try:
     named = {"name": f"{stream}-sum", "replace": True} if role == "counter" else {}
     with persist(lambda: moorings.connect(address, **named)) as worker:
-        globals()[role](worker)
+        job, *numbers = role.split("-")
+        globals()[job](worker, *map(int, numbers))
 except Exception as error:
     die(error)

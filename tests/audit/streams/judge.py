@@ -1,10 +1,11 @@
 """Checks a record. Each objection begins with its promise's number in promises.md."""
 
+import bisect
 import collections
 import itertools
 import math
 
-from . import QUEUE, TERMS, place_of
+from . import LIVE, QUEUE, TERMS, place_of
 
 CANCELLED = "TimeoutError", "CancelledError"
 # What a client that has lost its node, its name or its loans may die of.
@@ -22,7 +23,7 @@ def grouped(events, key):
 def objections(events):
     everything = grouped(events, lambda it: it.op)
     found = [*of_the_cluster(everything)]
-    for stream in TERMS:
+    for stream in sorted({it.stream for it in everything["launch"]}):
         judge = Judge(stream, events, everything)
         rules = judge.order, judge.keeping, judge.bound, judge.loans, judge.ends, judge.repeats
         found += [f"{it} ({stream})" for rule in rules for it in rule()]
@@ -89,11 +90,11 @@ class Judge:
         count, total, missed = self.remains.state
         if count + missed != self.count:
             yield f"2: {count} were done and {missed} missed, of {self.count}"
-        if self.stream != QUEUE:
+        if self.stream == LIVE:
             return
         if missed or total != sum(range(self.count)):
             yield f"4: the state has not counted each item once: {self.remains}"
-        for cursor in TERMS[QUEUE]["cursors"]:
+        for cursor in TERMS[self.stream]["cursors"]:
             tried = [it for it in self.calls["done"] if it.cursor == cursor]
             if undone := set(range(self.count)) - {place_of(it.number) for it in tried}:
                 yield f"2: {cursor} never did {sorted(undone)}"
@@ -168,3 +169,33 @@ class Judge:
         for one, after in itertools.pairwise(sorted(it for it in steps if it[1] is not None)):
             if after[1] <= one[1]:
                 yield f"6: steps do not rise: {one}, {after}"
+
+
+def of_dropping(events):
+    """Of the stream that drops, whose writer resumes. Its steps rise at least as its numbers do."""
+    calls = grouped((it for it in events if it.stream == LIVE), lambda it: it.op)
+    appends, keep = calls["append"], TERMS[LIVE]["keep"]
+    confirmed = [it for it in appends if it.ok and it.number is not None]
+    # Whatever is not known to have been skipped may have been added.
+    tried = [it for it in appends if not it.ok or it.number is not None]
+
+    def highest(appends, edge):
+        """Gives a function from a time to the highest step whose call had that edge before it."""
+        appends = sorted(appends, key=lambda it: it[edge])
+        steps = [-math.inf, *itertools.accumulate((it.step for it in appends), max)]
+        return lambda time: steps[bisect.bisect(appends, time, key=lambda it: it[edge])]
+
+    surely, perhaps = highest(confirmed, "end"), highest(tried, "start")
+    for append in (it for it in appends if it.ok and it.number is None):
+        if append.step > perhaps(append.start):
+            yield f"6: it was skipped, though the stream had not had its step: {append}"
+    for opening in (it for it in calls["open_writer"] if it.ok and "last_step" in it):
+        step = -math.inf if opening.last_step is None else opening.last_step
+        if not surely(opening.start) <= step <= perhaps(opening.end):
+            yield f"6: that is not the last step: {opening}"
+    for read in (it for it in calls["read"] if it.number is not None):
+        if read.cursor is None and read.step < surely(read.start):
+            yield f"2: a plot did not get the newest item: {read}"
+        # One place may have been taken by an older item that was lent.
+        if read.cursor and read.missed and perhaps(read.end) < read.step + keep - 2:
+            yield f"2: an item was dropped before the stream was full: {read}"

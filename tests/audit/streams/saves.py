@@ -4,11 +4,11 @@ import contextlib
 import itertools
 import random
 import threading
-import zlib
 
 import moorings
 
-from . import QUEUE, TERMS, place_of
+from . import FIELDS, LIVE, TERMS, place_of
+from .bodies import look_at
 from .stage import PATIENCE, Stage
 
 
@@ -48,7 +48,7 @@ class SavingStage(Stage):
             except moorings.Error:
                 assert not save.ok and not worker.published(), save
                 continue
-            for stream in TERMS:
+            for stream in self.streams:
                 worker.writer(stream, **TERMS[stream]).close()
                 appended = worker.stats()["streams"][stream]["appended"]
                 for cursor in TERMS[stream]["cursors"]:
@@ -63,11 +63,9 @@ def read_out(worker, stream, cursor):
     with worker.reader(stream, cursor=cursor) as reader:
         for item in reader:
             with item:
-                key, inline, handles = item.body
-                parts = [(len(inline), inline), *((size, it.fetch()) for size, it in handles)]
-                word = zlib.crc32(key.encode()).to_bytes(4)
-                is_whole = all(part == word * (size // 4) for size, part in parts)
-                rest.append((item.number, item.missed, key if is_whole else "not whole"))
+                seen = look_at(item.body)
+                key = seen["key"] if seen["is_whole"] else "not whole"
+                rest.append((item.number, item.missed, key))
         return {"state": (reader.state or (0, 0, 0))[:3], "rest": rest}
 
 
@@ -75,12 +73,18 @@ def objections(events):
     saves = {it.serial: it for it in events if it.op == "busy_save"}
     appends = [it for it in events if it.op == "append" and it.number is not None]
     keys = {(it.stream, it.number): it.key for it in appends}
+    keys |= {(FIELDS, it.number): it.key for it in events if it.stream == FIELDS and it.key}
+    flushes = [it for it in events if it.op == "team_flush" and it.ok]
     for saved in (it for it in events if it.op == "saved"):
         save, places = saves[saved.serial], [place_of(it[0]) for it in saved.rest]
         for append in (it for it in appends if it.stream == saved.of):
             is_in_it = place_of(append.number) < saved.appended
             if append.start > save.end if is_in_it else append.end < save.start:
                 yield f"8: {saved} is of another time than {append}"
+        if saved.of == FIELDS and any(
+            it.end < save.start and it.step >= saved.appended for it in flushes
+        ):
+            yield f"8: a confirmed step is missing: {saved}"
         for number, _, key in saved.rest:
             if key == "not whole" or keys.get((saved.of, number), key) != key:
                 yield f"8: item {number} has changed: {saved}"
@@ -89,11 +93,11 @@ def objections(events):
         if any(it.ok and it.end < save.start and place_of(it.number) in places for it in dones):
             yield f"8: an item that was done is to be done again: {saved}"
         tried = {place_of(it.number) for it in dones if it.start < save.end}
-        if saved.of == QUEUE and set(range(saved.appended)) - tried - set(places):
+        if saved.of != LIVE and set(range(saved.appended)) - tried - set(places):
             yield f"8: an item that was not done is missing: {saved}"
         count, total, missed = saved.state
         missed += sum(it[1] for it in saved.rest)
-        is_once = saved.of != QUEUE or total + sum(places) == sum(range(saved.appended))
+        is_once = saved.of == LIVE or total + sum(places) == sum(range(saved.appended))
         if saved.cursor == "sum" and not (
             is_once and count + missed + len(places) == saved.appended
         ):

@@ -13,25 +13,33 @@ from pathlib import Path
 
 import moorings
 from moorings._launch._cluster import status_of
-from support import command, eventually
+from support import WARM_POOL_BYTES, command, eventually, shared_bytes
 from support.faults import leader, paused
 from support.network import cut_off, heal
 from support.recoveries import force_recovery
 
 from .. import record
-from . import LIVE, QUEUE, TERMS
+from . import FIELDS, LIVE, QUEUE, RANKS, TERMS
 
 WRITERS = [("threads", QUEUE), ("tasks", QUEUE), ("model", LIVE)]
 READERS = [("trainer", QUEUE)] * 3 + [
-    (role, stream) for role in ("counter", "plot") for stream in TERMS
+    (role, stream) for role in ("counter", "plot") for stream in (QUEUE, LIVE)
 ]
+TEAM = [(f"rank-{rank}", FIELDS) for rank in range(RANKS)]
+TEAMS_READERS = [("counter", FIELDS), ("plot", FIELDS)]
 EXPEL_AFTER = 5
 PATIENCE = 90
-ENVIRONMENT = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])}
+ENVIRONMENT = os.environ | {
+    "PYTHONPATH": str(Path(__file__).parents[2]),
+    "OPENBLAS_NUM_THREADS": "1",
+}
 
 
 class Stage:
-    def __init__(self, folder, cluster, seed, biggest):
+    def __init__(self, folder, cluster, seed, biggest, has_team=False):
+        self.streams = [QUEUE, LIVE] + [FIELDS] * has_team
+        self.writers = WRITERS + TEAM * has_team
+        self.jobs = self.writers + READERS + TEAMS_READERS * has_team
         self.folder, self.cluster, self.biggest = folder, cluster, biggest
         self.chance, self.placing = random.Random(seed), random.Random(seed)
         self.lives = (f"{seed}.{life}" for life in itertools.count())
@@ -67,7 +75,7 @@ class Stage:
 
     def keep_clients(self):
         while not self.is_done.wait(0.1):
-            for slot, job in enumerate(WRITERS + READERS):
+            for slot, job in enumerate(self.jobs):
                 if slot not in self.clients or self.clients[slot].poll():
                     self.clients[slot] = self.launch(*job)
 
@@ -76,14 +84,16 @@ class Stage:
 
     def await_progress(self):
         """Until every cursor has done an item that was appended after this began."""
-        began = record.now()
+        began, cursors = record.now(), sum(len(TERMS[it]["cursors"]) for it in self.streams)
 
         def has_progressed():
             events = [it for it in record.read(self.folder / "record") if it.start > began]
             new = {(it.stream, it.number) for it in events if it.op == "append" and it.ok}
+            written = {it.step for it in events if it.op == "write" and it.step > it.resumed}
+            new |= {(FIELDS, it.number) for it in events if it.op == "read" and it.step in written}
             done = [it for it in events if it.op == "done" and (it.stream, it.number) in new]
             time.sleep(0.5)
-            return len({(it.stream, it.cursor) for it in done if it.ok}) == 3
+            return len({(it.stream, it.cursor) for it in done if it.ok}) == cursors
 
         eventually(has_progressed, PATIENCE, lambda: "that the streams flow")
 
@@ -115,14 +125,23 @@ class Stage:
             self.some_client().kill()
             time.sleep(0.3)
 
-    def pause_client(self):
-        with contextlib.suppress(ProcessLookupError), paused(self.some_client().pid):
+    def pause_client(self, client=None):
+        with contextlib.suppress(ProcessLookupError), paused((client or self.some_client()).pid):
             time.sleep(self.span())
+
+    def some_rank(self):
+        return self.clients[self.jobs.index(self.chance.choice(TEAM))]
+
+    def kill_rank(self):
+        self.some_rank().kill()
+
+    def pause_rank(self):
+        self.pause_client(self.some_rank())
 
     def replace_counter(self):
         """Its predecessor is only slow."""
-        job = "counter", self.chance.choice(list(TERMS))
-        slot = (WRITERS + READERS).index(job)
+        job = "counter", self.chance.choice(self.streams)
+        slot = self.jobs.index(job)
         old = self.clients[slot]
         old.send_signal(signal.SIGSTOP)
         self.clients[slot] = self.launch(*job)
@@ -206,8 +225,8 @@ class Stage:
     def finish(self):
         """The writers close. One more dies, and then one more ends each stream."""
         (self.folder / "over").touch()
-        self.await_exits(range(len(WRITERS)))
-        readers = range(len(WRITERS), len(self.clients))
+        self.await_exits(range(len(self.writers)))
+        readers = range(len(self.writers), len(self.clients))
         with self.connect() as worker:
 
             def open_writer(stream):
@@ -221,12 +240,12 @@ class Stage:
 
             for told in self.folder.glob("told-*"):
                 told.unlink()
-            for stream in TERMS:
+            for stream in self.streams:
                 open_writer(stream)
             eventually(are_told, PATIENCE, lambda: "that every reader has had PeerGone")
             time.sleep(0.5)
             self.recorder.note("ending")
-            for stream in TERMS:
+            for stream in self.streams:
                 open_writer(stream).close(timeout=PATIENCE)
             self.await_exits(readers)
             self.look_at_remains(worker)
@@ -240,15 +259,25 @@ class Stage:
         self.remove_remains(worker, "loaded")
 
     def remove_remains(self, worker, op):
-        for stream in TERMS:
+        for stream in self.streams:
             with worker.reader(stream, cursor="sum") as reader, worker.reader(stream) as plot:
                 newest = plot.read(timeout=PATIENCE).number
                 self.recorder.note(op, stream=stream, state=reader.state[:3], newest=newest)
         del reader, plot
-        # Each newest item and each state is a body with two handles, at most.
-        for most in 4 * 3, 0:
+        # Each newest item and each state is a body with two handles, or one for each rank, at most.
+        for most in sum(2 * (1 + (RANKS if it == FIELDS else 2)) for it in self.streams), 0:
             with contextlib.suppress(AssertionError):
                 eventually(lambda most=most: worker.stats()["values"] <= most, 15)
             self.recorder.note("memory", count=worker.stats()["values"], most=most)
-            for stream in TERMS:
+            for stream in self.streams:
                 worker.unpublish(stream)
+
+    def weigh(self):
+        """As the operating system counts it, once all have gone."""
+
+        def fullest():
+            return max(map(shared_bytes, self.cluster.nodes))
+
+        with contextlib.suppress(AssertionError):
+            eventually(lambda: fullest() <= WARM_POOL_BYTES, 15)
+        self.recorder.note("memory", count=fullest(), most=WARM_POOL_BYTES)

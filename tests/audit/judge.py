@@ -265,7 +265,8 @@ class Judge:
                 return any(
                     history.own_trouble(Event(**call | {"worker": worker}))
                     or history.is_apart(call, worker)
-                    for worker in self.awaited_by(call)
+                    or self.is_in_earlier_team(worker, call)
+                    for worker in call.team
                 )
             case "send":
                 return history.is_apart(call, call.to)
@@ -289,15 +290,15 @@ class Judge:
                 return is_apart or history.lacks_log(call)
         return False
 
-    def awaited_by(self, call):
-        """Its team, and in turn each earlier team in which one of those was still waiting."""
-        awaited = set(call.team)
-        calls = (each for op in TEAM_CALLS for each in self.of[op])
-        meanwhile = [each for each in calls if each.overlaps(call.start, call.end)]
-        for each in sorted(meanwhile, key=lambda each: each.turn, reverse=True):
-            if each.worker in awaited and each.turn < call.turn:
-                awaited.update(each.team)
-        return awaited
+    def is_in_earlier_team(self, worker, call):
+        """Shortly before this call's end, it had yet to begin it. Its own wait is judged too."""
+        gone = self.history.fates[worker][0]
+        return any(
+            each.start < call.end < (each.end if each.end < inf else gone) + GRACE
+            for op in TEAM_CALLS
+            for each in self.of[op]
+            if each.worker == worker != call.worker and each.turn < call.turn
+        )
 
     def expulsions(self):
         history = self.history

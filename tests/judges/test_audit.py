@@ -386,6 +386,15 @@ def test_a_plan_may_wait_only_for_its_team_and_their_earlier_teams(turn, is_soun
     assert objections(events) == (set() if is_sound else {"errors have causes"})
 
 
+@pytest.mark.parametrize(("freed", "is_sound"), [(16, True), (14, False)])
+def test_a_plan_may_not_wait_once_every_rank_has_come_to_it(freed, is_sound):
+    events = sound_record()
+    earlier = {"worker": FAR, "team": [FAR], "turn": 0, "start": 10, "end": freed}
+    events["other team"] = Event(**events["transpose"] | earlier)
+    events["transpose"].update(error="Timeout", digest=None, start=10, end=20)
+    assert objections(events) == (set() if is_sound else {"errors have causes"})
+
+
 def test_one_silent_host_is_no_reason_to_wait_for_what_was_loaded():
     events = sound_record()
     events["inspect 1"].update(error="Timeout", version=None, digests=None)

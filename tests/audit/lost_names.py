@@ -7,13 +7,13 @@ from .history import REPAIRED
 
 def explains(history, call):
     """All the keepers of something that it needs died, too close together for a repair."""
+    if call.op == "publish":
+        return has_lost_value(history, call, call.end)  # As for a fetch, damage counts too.
     deaths = [f for f in history.faults if f.kind == "dead" and (f.known or inf) < call.end]
     for first in deaths:
         together = [fault for fault in deaths if 0 <= fault.start - first.start < REPAIRED]
         if sum(len(fault.hosts) for fault in together) < history.run.copies:
             continue
-        if call.op == "publish":
-            return has_lost_value(history, call, call.end)
         if any(may_take(history, together, name, call.end) for name in call.names or [call.name]):
             return True
     return False

@@ -413,6 +413,16 @@ def test_a_name_may_be_lost_only_with_its_own_keepers(keepers, is_sound):
     assert ("saved values survive" in objections(events)) != is_sound
 
 
+@pytest.mark.parametrize(("damaged", "is_sound"), [([2, 3], True), ([2, 1], False)])
+def test_a_publish_may_find_a_value_lost_only_if_every_copy_was_damaged(damaged, is_sound):
+    events = sound_record()
+    events["ls"] = Event(op="ls", start=50, end=50, keepers={"v0": [2, 3]}, named={}, short=[])
+    events["damage"] = Event(op="fault", kind="damage", hosts=damaged, start=51, end=51)
+    lost = {"start": 60, "end": 60, "version": "s 0", "error": "ValueLost"}
+    events["lost"] = Event(**events["publish 0"] | lost)
+    assert ("saved values survive" in objections(events)) != is_sound
+
+
 def version(number):
     return {"version": f"r {number}", "digests": [f"v{number}"]}
 

@@ -28,8 +28,9 @@ OWN_NETWORK = "--map-root-user --net".split()
 ENVIRONMENT = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
 ENVIRONMENT.pop("MOORINGS_NODE", None)
 AUDIT = [sys.executable, "-m", "audit"]
-OTHER_PASSES = {"streams": list(STREAMS), "log": list(SCENES)}
-RUN_CORES, SCENE_CORES, STREAM_CORES = 4, 2, 4
+OTHER_PASSES = {"log": list(SCENES), "streams": list(STREAMS)}
+# In fifths of a core: a run with seven hosts, one with fewer or with streams, and a scene.
+LARGE, SMALL, SCENE = 20, 15, 12
 
 
 def perform(run, folder, options):
@@ -95,11 +96,11 @@ def job_for(name, runs, folder, options):
     """Gives the cores that it takes, and a function that says whether it has held."""
     if name in SCENES:
         words = [sys.executable, "-m", "moorings.check", *check_options(name), f"--record={folder}"]
-        return SCENE_CORES, partial(holds, words, folder)
+        return SCENE, partial(holds, words, folder)
     if name in STREAMS:
         words = [*NAMESPACES, *OWN_NETWORK, sys.executable, "-m", "audit.streams", folder]
-        return STREAM_CORES, partial(holds, [*words, *streams_options(name)], folder)
-    cores = math.inf if runs[name].crowd else RUN_CORES
+        return SMALL, partial(holds, [*words, *streams_options(name)], folder)
+    cores = math.inf if runs[name].crowd else SMALL if runs[name].hosts < 7 else LARGE
     return cores, partial(perform_and_judge, runs[name], folder, options)
 
 
@@ -126,7 +127,7 @@ def main():
     add = parser.add_argument
     add("names", nargs="*", help=f"passes {[*passes]}, or runs {known}")
     add("--records", type=Path, help="where to keep the records and nodes' logs")
-    add("--at-once", type=int, default=3, help="runs side by side: 4 cores each, or two scenes")
+    add("--at-once", type=int, default=3, help="runs side by side: 4 cores each; more small ones")
     # Gains a verdict without a new run; the time saved was not measured. Off, since it needs an
     # earlier record. Turn it on after a change to the judge.
     # See journal/runs/audit-second-round.md.
@@ -152,7 +153,7 @@ def main():
         return judge(folder)
     names = [each for name in names for each in passes.get(name, [name])]
     jobs = {name: job_for(name, by_name, folder / name, options) for name in names}
-    failed = failures(jobs, RUN_CORES * options.at_once)
+    failed = failures(jobs, LARGE * options.at_once)
     success = "The first machine has the verdict." if options.rank else "Every promise held."
     print(f"Failed: {', '.join(failed)}" if failed else success)
     return bool(failed)

@@ -29,8 +29,8 @@ ENVIRONMENT = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
 ENVIRONMENT.pop("MOORINGS_NODE", None)
 AUDIT = [sys.executable, "-m", "audit"]
 OTHER_PASSES = {"log": list(SCENES), "streams": list(STREAMS)}
-# In fifths of a core: a run with seven hosts, one with fewer or with streams, and a scene.
-LARGE, SMALL, SCENE = 20, 15, 12
+# The cores of a run with seven hosts, one with fewer or with streams, and a scene.
+LARGE, SMALL, SCENE = 4, 3, 2
 
 
 def perform(run, folder, options):

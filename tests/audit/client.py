@@ -86,6 +86,7 @@ class Life:
         self.ticket_makers = threading.Semaphore(3)
         self.sending, self.numbers = threading.RLock(), itertools.count()
         self.is_over, self.opened, self.watched = threading.Event(), set(), set()
+        self.last_team = None
 
     def call(self, op, **sent):
         return self.process.recorder.call(op, worker=self.worker.id, **sent)

@@ -102,6 +102,8 @@ class Teammate:
 
             wanted = digest(np.ascontiguousarray(whole[:, own]))
             self.carry_through(run, "transpose", team=members, step=step, wanted=wanted)
+        if self.life.is_over.is_set():
+            self.life.last_team = team, plan  # The others hear that it has gone only once it has.
 
     def carry_through(self, attempt, op, **sent):
         while not self.life.is_over.is_set():

@@ -1,0 +1,98 @@
+---
+topic: Knowing that it works
+summary: "Each promise with its judge, and the whole audit twice, now with streams, values of 2 GB and lost packets."
+---
+
+# The last audit
+
+Someone who wrote none of the store's code listed its promises, found the judge of each, added judges where there was none, and ran `make audit` whole, twice.
+Every run is here, and none was repeated to get a pass. Nodes were processes in network namespaces, on 12 cores of a machine whose other 20 were busy.
+
+## The promises and their judges
+
+*Audit* is [`tests/audit`](../../tests/audit), by the names in its verdicts. *Streams* is its folder `streams`, whose objections begin with a promise's number. *Check* is [`moorings check`](../../testing/check/README.md), which the pass `log` runs.
+*Recorder* is [a third load](promises-after-safe-mail.md), which is not in the repository. [The long list](promise-list.md) has the finer clauses. Bold marks what is new.
+
+| promise | source | judge |
+| --- | --- | --- |
+| A put survives the loss of either keeper. | the brief, promise 1 | Audit: *saved values survive*, *repaired on time*, *lost is final*. Check 1. Recorder. |
+| A fetch gives the exact bytes or an error. | the brief, promise 2 | Audit: *exact bytes*, *exact elements*, also of arrays that are kept after a drop. Check 2. Recorder. |
+| Nothing is freed while it is held or in flight. | the brief, promise 3 | Audit: *nothing is freed early*, *only addressees load*. Check 3. Recorder. |
+| 30 s of silence expels, and nothing revives. | the brief, promise 4 | Audit: *the silent are expelled*, *no revival*. Check 4. Recorder. |
+| Memory comes back in 15 s. | the brief, promise 5 | Audit: *freed on time*, *memory comes back*, *disks are freed*. Check 5. Recorder. |
+| An error or a long wait needs a cause. | promises | Audit: *errors have causes*, *waits have causes*, *calls end*, *detours are prompt*. Check. Recorder. |
+| A call ends by its `timeout`. | reference | Only the recorder. |
+| Messages come once and in order, and a flushed one arrives. | reference | Audit: *once and in order*, *messages arrive*, *chosen*. Check. Recorder. |
+| A message is safe within 3 s, and before `flush`, `publish` or `dumps` returns. | reference | **Audit: *safe messages arrive*.** The older rule passed over long bodies and carried values, even if they had been flushed. |
+| A failed put's handle raises its error in `fetch`, `put`, `dumps` and `publish`. | reference | Audit: *a failed put fails its handle*, **now for all four**. Check. |
+| A name means its latest object, and a replaced worker is fenced. | promises | Audit: *lookups are fresh*, *a replaced worker can't publish*, *senders switch*. Check. Recorder. |
+| `watch` and `workers` tell the truth. | reference | Audit: *news is true*, *news comes*, *workers are listed*. |
+| A save is whole or absent, and of one moment. | checkpoints | Audit: *a finished save is kept*, *a save is of one moment*, *a load gives the bytes that were saved*. |
+| An item is whole, and all readers see one order. | streams 1 | Streams 1. |
+| A team's item has one step's tiles, from every rank. The others raise within three calls of a rank's death. | streams 1 | **Streams 1, in `teams.py`.** |
+| A confirmed item stays until it is done. | streams 2 | Streams 2. **For a team, each step before a `flush` or `close` is read.** |
+| Only a full stream drops, `missed` counts it, and a reader with no cursor gets the newest. | streams 2, guide | Streams 2 for `missed`. **`of_dropping` for the rest.** |
+| A stream holds at most `keep` items. | streams 3 | Streams 3 for one that waits, **and for a team's two steps beyond that.** |
+| A queue's item is lent to one reader at a time, and a state counts it once. | streams 4 | Streams 4. |
+| Nobody waits for a dead writer. | streams 5 | Streams 5, and the stage waits until every reader has been told. |
+| A repeat adds nothing twice, and `flush` confirms an append that went on. | streams 6 | Streams 6. **For a team, no step is missing or twice. `last_step` is right, and `resume` skips only what the stream has had.** |
+| A stream's memory comes back. | streams 7 | Streams 7 by the count of values, **and as the system counts it.** |
+| A save takes a stream at one index. | streams 8 | Streams 8, in `saves.py`, **now with a team's steps.** |
+
+`make audit` had no streams at all. It now has these runs too, and starts each run as soon as there are cores for it.
+
+| run | what it adds |
+| --- | --- |
+| `streams-voters`, `streams-saves` | A queue, a stream that drops and a team of four, under 14 faults with three voters, and under 10 with a save three times a second. |
+| `streams-lossy`, `lossy` | 1% of all packets are lost throughout, by nftables. That excuses nothing. |
+| `streams-large`, `giants` | Items with values of 256 MB, and values of 200 MB to 2 GB whose keepers are killed, paused and cut off. |
+| `bad-links` | Proxies add 150 ms each way, flip bits and cap a host, while hosts and the leader die. |
+
+`tests/judges/test_audit.py` and `test_audit_of_streams.py` doctor small records in 24 new ways, and the new rules notice each. They take under a second.
+The two short runs of `make test` leave out *safe messages arrive*, since a busy machine may give a host no core for 3 s.
+
+## The first run, on dfe92152
+
+It had the old judge, and one change to the load, which is the first below. Six of its 30 runs objected.
+Three runs at once keep 11 of 12 cores busy, so nodes often waited for one. The tester also ran trials beside `frozen` and `pairs`, at a low priority that had no effect, since the kernel shares cores out by session.
+
+| run | objection | cause | what was done |
+| --- | --- | --- | --- |
+| `both-away` | Two runs of a plan raised `Refused`. | The store's: an expelled rank blamed another. | [Bug 5911](../bugs/5911-an-expelled-rank-blames-another.md) is fixed. |
+| `slow` | A `publish` took 6.4 s and a `dumps` 6.7 s, where 5 s are allowed. | Each had a value whose owner was behind a full link of 10 Mbit/s. Of 32 such calls the median took 1.9 s. | **Nothing, so `slow` can object again.** The manual says that such calls wait, and the promises now do too. But a better store could be quicker, so the judge got no excuse. |
+| `workers` | A `put` raised `NotSaved`. | The judge's: the container had a failed put's handle, and that is the documented answer. | Change 3 |
+| `spill-damage` | A `publish` raised `ValueLost`. | The judge's: both copies of a value inside it had been damaged, and fetches of it raised the same. | Change 4 |
+| `frozen` | Two plans timed out, 19 and 22 s after the last fault. | The load's: teammates were still working through earlier teams. The last came 0.1 s before one timeout, and after the other. | Change 5 |
+| `pairs` | Six errors, four waits of 5 to 7 s, and two messages of 3.2 and 3.4 s. | The errors were as in `frozen`. In the waits, some node spent 94 to 98% of its time waiting for a core, and puts took five times as long as before. | Nothing. Starvation is the likely cause, but is not proved. |
+
+### Changes to the load and the judge
+
+No limit, timing or seed has changed. Each of these is for a second reader.
+
+1. **The load makes a team only as it begins that team's first call.** A worker that was leaving [used to make one and leave it unused](promises-after-lending.md#the-objection), which is refused on every rank.
+2. **A worker that is leaving keeps its last team until it closes.** It used to let go of the team seconds earlier, and the others rightly got `PeerGone` of a live worker. A trial of `lossy` showed this.
+3. **A `put`, `dumps` or `publish` with a failed put's handle must raise that put's error,** which needs its own cause. The judge used to allow such a call to succeed, and objected if it raised.
+4. **A `publish` may raise `ValueLost` exactly when a fetch of one of its values may.** The judge knew only of deaths there, and not of damage to every spilled copy. This allows an error that it used to refuse, but no store could give another answer.
+5. **A plan may wait for a teammate that was still in an earlier team 5 s before the call's end.** This replaces the rule that any fault in a chain of earlier teams explained it. So a teammate may now be late with no fault near, while its own waits are judged.
+   But once every rank has come, an earlier team's fault no longer explains anything.
+
+The new judge was given 17 of the first run's records. It objected only to `both-away`, to `slow`, and to the waits and messages of `pairs`.
+
+### Trials of the new runs
+
+These ran beside the first run, at a low priority, on dfe92152. A first one of 22 s with three faults held.
+
+| run | calls | faults | verdict |
+| --- | --- | --- | --- |
+| `streams-voters`, `streams-saves`, `streams-lossy`, `streams-large` | 14,654 appends and 12,531 writes of ranks returned | 37 | held |
+| `giants` | 53,754, with seven values of 200 MB to 2 GB | 5 | held |
+| `bad-links` | 7,891 puts, 10,552 fetches and 76,320 messages | 21 | held |
+| `lossy` | 121,485 | 11 | **Seven objections.** Three led to change 2. Four were waits of 5 to 10 s, while some node waited for a core for 98% of the time. |
+
+## Not tried
+
+- Delay of single packets, and reordering. The kernel has no netem, so delay came only from TCP proxies, which the workers' datagrams pass.
+- A fault that is aimed at the middle of a 2 GB transfer. Each run of `giants` has only one or two values of that size.
+- That a stream which drops holds no more than `keep`, and that a stream's `Timeout` or `Expelled` has a cause. A team in asyncio, C or Fortran, or of over four ranks.
+- A load while readers and writers are open, streams in a recovery, `salvage`, `--checkpoint`, and several jobs in one directory. These have tests, but no record under load.
+- `AUDIT=full`, and separate machines.

@@ -85,7 +85,7 @@ These ran beside the first run, at a low priority, on dfe92152. A first one of 2
 | run | calls | faults | verdict |
 | --- | --- | --- | --- |
 | `streams-voters`, `streams-saves`, `streams-lossy`, `streams-large` | 14,654 appends and 12,531 writes of ranks returned | 37 | held |
-| `giants` | 53,754, with seven values of 200 MB to 2 GB | 5 | held |
+| `giants` | 53,759, with seven values of 200 MB to 2 GB | 5 | held |
 | `bad-links` | 7,891 puts, 10,552 fetches and 76,320 messages | 21 | held |
 | `lossy` | 121,485 | 11 | **Seven objections.** Three led to change 2. Four were waits of 5 to 10 s, while some node waited for a core for 98% of the time. |
 

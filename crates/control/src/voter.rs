@@ -143,6 +143,7 @@ impl Voter {
         let is_heartbeat_answer = message.msg_type == MessageType::MsgHeartbeatResponse;
         let peer = Peer { store, route: route.clone(), heard: cx.now, heard_tick: self.ticks };
         self.peers.insert(from, peer);
+        self.give_way_to_a_rival(&message, cx.now);
         _ = self.raw.step(message);
         let raft = &self.raw.raft;
         let first = raft.raft_log.first_index();
@@ -157,6 +158,27 @@ impl Voter {
         let (msg_type, to, index) = (MessageType::MsgAppendResponse, self.id, applied);
         _ = self.raw.step(Message { msg_type, from, to, term, index, ..Message::default() });
         None
+    }
+
+    /// Two that ask for pre-votes at once would both get them, split the vote, and wait for another
+    /// timeout. So one that would vote for the other lets it finish: it withdraws if its own id is
+    /// higher, or puts off its next tick if it has yet to ask.
+    fn give_way_to_a_rival(&mut self, message: &Message, now: Time) {
+        let raft = &mut self.raw.raft;
+        let is_rival = message.msg_type == MessageType::MsgRequestPreVote
+            && message.term == raft.term + 1
+            && raft.raft_log.is_up_to_date(message.index, message.log_term);
+        let elapsed = raft.election_elapsed;
+        match raft.state {
+            StateRole::PreCandidate if is_rival && message.from < self.id => {
+                raft.become_follower(raft.term, raft::INVALID_ID);
+                raft.election_elapsed = elapsed;
+            }
+            StateRole::Follower if is_rival && elapsed >= ELECTION_TICKS => {
+                self.tick_at = now + TICK;
+            }
+            _ => {}
+        }
     }
 
     pub fn on_knock(&mut self, cx: &mut Context, voter: u64, learner: u64) {

@@ -407,6 +407,20 @@ fn five_hosts_survive_two_deaths_and_a_third_three_seconds_later() {
     assert!(spread("shrink", (0..400).map(shrink).collect()) < seconds(3));
 }
 
+/// Bug 5871. All three that are left must agree, and packets take long enough to cross.
+#[test]
+fn voters_that_stand_at_once_do_not_split_the_vote() {
+    let elect = |seed| {
+        let mut world = World::with_voters(seed, 5);
+        world.longest_delay_ms = 20;
+        world.run(millis(seed * 13 % 500));
+        let first = leader(&world);
+        [first, (first + 1) % 5].into_iter().for_each(|machine| world.kill(machine));
+        world.claim((first + 2) % 5, "later")
+    };
+    assert!(spread("elect", (0..400).map(elect).collect()) < millis(2200));
+}
+
 /// The log has three arbiters. Host 4 is paused and said to be dead, two arbiters are paused after so many
 /// milliseconds, and the host returns before they do. Says whether it is struck only then.
 fn struck_late(pause_after: u64) -> Option<World> {

@@ -5,6 +5,8 @@ of every step, some ticks later. After a loss the ranks that are left make a new
 lost tiles, and go on from the stream's last step.
 """
 
+from __future__ import annotations  # An older build has no streams.
+
 import contextlib
 import math
 import threading

@@ -1,5 +1,7 @@
 """How many items one stream passes a second, as a work queue whose parties all go flat out."""
 
+from __future__ import annotations  # An older build has no streams.
+
 import itertools
 from argparse import Namespace
 from multiprocessing.connection import Connection

@@ -5,7 +5,7 @@
 //! - A learner votes only once it has caught up and dialled the leader, and every voter that
 //!   answers has dialled it.
 //! - A learner that fails gives way to any other change. Until there is one it stays, and may yet pass.
-//! - No voter is dropped unless most of the rest have just been heard, and since that became due.
+//! - No voter is dropped unless most of the rest have just been heard, and have answered since that became due.
 //! - A draining member keeps or takes a vote while nobody who stays can, since it may have the last copies.
 //! - A leader that is on its way out hands over first, so the log is not left without one.
 //! - Time is counted in the voter's ticks, so a leader that was paused calls nobody silent.
@@ -203,12 +203,7 @@ impl Staffing {
             return Some(match swap.incoming {
                 Some(it) => Change::AddLearner { id: roster.next_voter_id(), profile: it.clone() },
                 None if due.is_none_or(|due| {
-                    !would_have_quorum(
-                        due.max(now.saturating_sub(TICK * 3)),
-                        table,
-                        voter,
-                        swap.outgoing,
-                    )
+                    !would_have_quorum(due, now, table, voter, swap.outgoing)
                 }) =>
                 {
                     if due.is_none() {
@@ -270,10 +265,19 @@ impl Staffing {
     }
 }
 
-/// Whether most of the other voters have been heard since then. One that has only just died still looks fit.
-fn would_have_quorum(since: Time, table: &Table, voter: &Voter, without: Option<u64>) -> bool {
+/// Whether most of the other voters have answered since then, and have just been heard. One that has only
+/// just died still looks fit.
+fn would_have_quorum(
+    since: Time,
+    now: Time,
+    table: &Table,
+    voter: &Voter,
+    without: Option<u64>,
+) -> bool {
     let rest = table.roster.voting().map(|(id, _)| id).filter(|id| Some(*id) != without);
-    let heard = Vec::from_iter(rest.map(|id| voter.has_heard_since(id, since)));
+    let lately = since.max(now.saturating_sub(TICK * 3));
+    let is_there = |id| voter.has_answered_since(id, since) && voter.has_heard_since(id, lately);
+    let heard = Vec::from_iter(rest.map(is_there));
     heard.iter().filter(|is_heard| **is_heard).count() * 2 > heard.len()
 }
 

@@ -64,6 +64,8 @@ struct Peer {
     route: Route,
     heard: Time,
     heard_tick: u64,
+    /// When this node sent the latest heartbeat that it has answered.
+    answered: Option<Time>,
 }
 
 impl Voter {
@@ -138,10 +140,13 @@ impl Voter {
         route: &Route,
         bytes: &[u8],
     ) -> Option<u64> {
-        let message = Message::parse_from_bytes(bytes).ok().filter(|it| it.to == self.id)?;
+        let mut message = Message::parse_from_bytes(bytes).ok().filter(|it| it.to == self.id)?;
         let (from, term, applied) = (message.from, message.term, message.commit);
         let is_heartbeat_answer = message.msg_type == MessageType::MsgHeartbeatResponse;
-        let peer = Peer { store, route: route.clone(), heard: cx.now, heard_tick: self.ticks };
+        let sent_at = if is_heartbeat_answer { take_stamp(&mut message) } else { None };
+        let answered = sent_at.max(self.peers.get(&from).and_then(|peer| peer.answered));
+        let (route, heard, heard_tick) = (route.clone(), cx.now, self.ticks);
+        let peer = Peer { store, route, heard, heard_tick, answered };
         self.peers.insert(from, peer);
         self.give_way_to_a_rival(&message, cx.now);
         _ = self.raw.step(message);
@@ -230,7 +235,7 @@ impl Voter {
             messages.extend(rest.take_messages());
             committed.extend(rest.take_committed_entries());
             // They go first, while the roster still has any voter that these entries remove.
-            messages.into_iter().for_each(|message| self.send(cx, &message));
+            messages.into_iter().for_each(|message| self.send(cx, message));
             committed.into_iter().for_each(|entry| self.apply(cx, entry));
         }
         if !self.is_elected() && self.raw.raft.leader_id != 0 {
@@ -306,6 +311,11 @@ impl Voter {
         id == self.id || self.peers.get(&id).is_some_and(|peer| peer.heard > time)
     }
 
+    /// Whether it has run since then. What was only heard since may have waited here, and be its last word.
+    pub fn has_answered_since(&self, id: u64, time: Time) -> bool {
+        id == self.id || self.peers.get(&id).is_some_and(|peer| peer.answered >= Some(time))
+    }
+
     fn apply(&mut self, cx: &mut Context, entry: eraftpb::Entry) {
         cx.apply(record(&entry));
         if entry.entry_type == EntryType::EntryConfChangeV2 {
@@ -318,7 +328,10 @@ impl Voter {
         self.raw.mut_store().compact(entry.index);
     }
 
-    fn send(&self, cx: &mut Context, message: &Message) {
+    fn send(&self, cx: &mut Context, mut message: Message) {
+        if message.msg_type == MessageType::MsgHeartbeat {
+            stamp(&mut message, cx.now);
+        }
         if let (Some(route), Ok(bytes)) = (self.route_to(cx, message.to), message.write_to_bytes())
         {
             cx.send(route, Body::Raft(bytes.into()));
@@ -370,6 +383,20 @@ fn start(cx: &Context, id: u64, mut storage: Storage) -> RawNode<Storage> {
     };
     let logger = slog::Logger::root(slog::Discard, slog::o!());
     RawNode::new(&config, storage, &logger).expect("a roster is always a valid configuration")
+}
+
+/// Adds the time to a heartbeat's context, which its answer brings back.
+fn stamp(heartbeat: &mut Message, now: Time) {
+    let stamp = (now.as_nanos() as u64).to_le_bytes();
+    heartbeat.context = [&heartbeat.context[..], &stamp].concat().into();
+}
+
+/// Leaves the context that Raft gave.
+fn take_stamp(answer: &mut Message) -> Option<Time> {
+    let (own, stamp) = answer.context.split_last_chunk()?;
+    let (len, sent_at) = (own.len(), Time::from_nanos(u64::from_le_bytes(*stamp)));
+    answer.context.truncate(len);
+    Some(sent_at)
 }
 
 fn record(entry: &eraftpb::Entry) -> Record {

@@ -495,6 +495,22 @@ fn a_voter_that_stops_just_after_another_has_died_leaves_the_log_running() {
     }
 }
 
+/// Bug 5892.
+#[test]
+fn a_dead_voters_last_answer_may_reach_the_leader_after_anothers_resignation() {
+    for seed in 0..40 {
+        let mut world = World::with_voters(seed, 3);
+        world.longest_delay_ms = 80;
+        world.run(millis(200 + 5 * seed));
+        world.end_process(1);
+        let now = world.now;
+        world.at(2).control.begin_to_stop(now);
+        stop(&mut world, &[2], seconds(8));
+        assert_eq!(world.processes.len(), 1, "seed {seed}");
+        world.claim(0, "after");
+    }
+}
+
 /// A voter leaves, and so half of the rest are dead. If they died first, the log must go on by itself.
 #[test]
 fn a_death_at_any_moment_of_another_voters_leaving_loses_no_entry() {

@@ -956,5 +956,6 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 5851: a host in a line was asked for a stripe that it had yet to offer](5851-a-stripe-is-asked-for-before-it-is-on-offer.md)
 - [Bug 5871: a split vote made an election outlast its 3 s](5871-a-split-vote.md)
 - [5891: a node's stall at a call's deadline hid why the call had waited](5891-a-stall-hides-the-cause.md)
+- [5892: a dead voter's last answer let a stop beside its death stop the log](5892-a-dead-voters-last-answer.md)
 - [Bug 5911: a rank that was expelled in a plan's run raised `Refused`, and blamed another rank](5911-an-expelled-rank-blames-another.md)
 - [Bug 5941: a reader of a step waits for a silent host, though the backup has its tiles](5941-a-step-waits-for-a-silent-owner.md) **Open.**

@@ -1,6 +1,7 @@
 """Checks a record against each promise, by the names of journal/runs/audit-second-round.md."""
 
 import collections
+import functools
 from bisect import bisect
 from math import inf
 
@@ -262,12 +263,7 @@ class Judge:
                 is_apart = any(history.is_apart(call, worker) for worker in history.workers)
                 return is_apart or history.lacks_log(call) or waits_for_keeper
             case "plan" | "transpose":
-                return any(
-                    history.own_trouble(Event(**call | {"worker": worker}))
-                    or history.is_apart(call, worker)
-                    or self.is_in_earlier_team(worker, call)
-                    for worker in call.team
-                )
+                return self.troubles_team(call) or self.awaits_backlog(call)
             case "send":
                 return history.is_apart(call, call.to)
             case "forward":
@@ -290,15 +286,36 @@ class Judge:
                 return is_apart or history.lacks_log(call)
         return False
 
-    def is_in_earlier_team(self, worker, call):
-        """Shortly before this call's end, it had yet to begin it. Its own wait is judged too."""
-        gone = self.history.fates[worker][0]
+    def troubles_team(self, call):
+        history = self.history
         return any(
-            each.start < call.end < (each.end if each.end < inf else gone) + GRACE
-            for op in TEAM_CALLS
-            for each in self.of[op]
-            if each.worker == worker != call.worker and each.turn < call.turn
+            history.own_trouble(Event(**call | {"worker": worker}))
+            or history.is_apart(call, worker)
+            for worker in call.team
         )
+
+    def awaits_backlog(self, call):
+        """Until near this call's end, a teammate was in an earlier team that a fault delayed."""
+        return any(
+            each.start < call.end < end + GRACE and call.start < end
+            for each, end in self.backlog
+            if each.worker in call.team and each.worker != call.worker and each.turn < call.turn
+        )
+
+    @functools.cached_property
+    def backlog(self):
+        """Each call and its end, if its team met a fault or waited for a rank of such a team."""
+        turns = grouped((each for op in TEAM_CALLS for each in self.of[op]), lambda each: each.turn)
+        backlog, busy_until = [], collections.defaultdict(float)
+        for _, calls in sorted(turns.items()):
+            began = min(call.start for call in calls)
+            is_late = any(busy_until[worker] > began for worker in calls[0].team)
+            if is_late or any(map(self.troubles_team, calls)):
+                for call in calls:
+                    end = call.end if call.end < inf else self.history.fates[call.worker][0]
+                    busy_until[call.worker] = max(busy_until[call.worker], end)
+                    backlog.append((call, end))
+        return backlog
 
     def expulsions(self):
         history = self.history

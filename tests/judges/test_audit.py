@@ -386,12 +386,25 @@ def test_a_plan_may_wait_only_for_its_team_and_their_earlier_teams(turn, is_soun
     assert objections(events) == (set() if is_sound else {"errors have causes"})
 
 
-@pytest.mark.parametrize(("freed", "is_sound"), [(16, True), (14, False)])
-def test_a_plan_may_not_wait_once_every_rank_has_come_to_it(freed, is_sound):
+@pytest.mark.parametrize(
+    ("has_fault", "freed", "call", "is_sound"),
+    [
+        (True, 26, (20, 30), True),
+        (True, 24, (20, 30), False),
+        (False, 26, (20, 30), False),
+        (True, 26, (27, 27), False),
+    ],
+)
+def test_a_plan_may_wait_only_while_a_fault_has_made_a_rank_late(has_fault, freed, call, is_sound):
     events = sound_record()
-    earlier = {"worker": FAR, "team": [FAR], "turn": 0, "start": 10, "end": freed}
-    events["other team"] = Event(**events["transpose"] | earlier)
-    events["transpose"].update(error="Timeout", digest=None, start=10, end=20)
+    events["third"] = Event(op="connect", worker="n2.1", host=2, slot=2, start=0, end=0)
+    if has_fault:
+        events["pause"] = Event(op="fault", kind="frozen", hosts=[2], start=6, end=9)
+    for turn, start, end in (-1, 8, 17), (0, 17, freed):
+        earlier = {"worker": FAR, "team": [FAR, "n2.1"], "turn": turn, "start": start, "end": end}
+        events[f"team {turn}"] = Event(**events["transpose"] | earlier)
+    events["waiter"] = Event(**events["team 0"] | {"worker": "n2.1", "start": 16, "end": 17})
+    events["transpose"].update(error="Timeout", digest=None, start=call[0], end=call[1])
     assert objections(events) == (set() if is_sound else {"errors have causes"})
 
 

@@ -11,6 +11,7 @@ import subprocess
 import threading
 import time
 
+import psutil
 import pytest
 
 import moorings
@@ -85,6 +86,12 @@ def test_a_node_whose_output_is_not_read_works_and_stops(tmp_path):
                 assert node.wait(20) == 0
             finally:
                 node.kill()
+
+
+def test_an_idle_host_takes_so_few_process_ids_that_two_thousand_fit_on_a_machine(start):
+    """A machine often has 32,768, and a worker takes two."""
+    node = psutil.Process(start(3).nodes[0].pid)
+    eventually(lambda: sum(it.num_threads() for it in [node, *node.children()]) <= 13)
 
 
 # A node shares its limit on threads with its user's programs, which may use them all up.

@@ -237,7 +237,8 @@ fn serve(options: Options) -> Result<()> {
         })?);
     }
     let mut daemon = Daemon::start(config)?;
-    daemon.start_janitor(&["janitor"]);
+    // It only sleeps, so its allocator needs no thread that gives memory back.
+    daemon.start_janitor(&["janitor"], ("_RJEM_MALLOC_CONF", "background_thread:false"));
     stop_when_asked(daemon.stopper(), exit_with_stdin)?;
     Ok(daemon.run(announce)?)
 }

@@ -63,6 +63,9 @@ impl Daemon {
         let tell = move |event| for_disk.send(Input::Disk(event));
         let start_spills = |directory| Spills::start(directory, &config, tell);
         let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
+        if spills.is_some() {
+            transport.prepare_to_serve_spilled();
+        }
         let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
         let settings = Settings {
             capacity,
@@ -93,19 +96,19 @@ impl Daemon {
         Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener, store, polls })
     }
 
-    /// Starts the process that frees this node's memory after its end. Given these arguments, this
-    /// program must pass its standard input to [`crate::run_janitor`].
-    pub fn start_janitor(&mut self, arguments: &[&str]) {
-        if let Err(error) = self.spawn_janitor(arguments) {
+    /// Starts the process that frees this node's memory after its end. Given these arguments and this
+    /// variable, this program must pass its standard input to [`crate::run_janitor`].
+    pub fn start_janitor(&mut self, arguments: &[&str], variable: (&str, &str)) {
+        if let Err(error) = self.spawn_janitor(arguments, variable) {
             warn!(
                 "no janitor ({error}): if this node is killed, a paused worker keeps all its memory"
             );
         }
     }
 
-    fn spawn_janitor(&mut self, arguments: &[&str]) -> io::Result<()> {
+    fn spawn_janitor(&mut self, arguments: &[&str], (name, value): (&str, &str)) -> io::Result<()> {
         let mut command = Command::new(env::current_exe()?);
-        command.args(arguments).current_dir("/");
+        command.args(arguments).env(name, value).current_dir("/");
         let (ours, theirs) = UnixStream::pair()?;
         // It must last until this process has gone.
         _ = ManuallyDrop::new(self.dispatcher.heirs().brief_janitor(ours, &self.store)?);

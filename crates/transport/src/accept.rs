@@ -10,13 +10,16 @@ use std::{
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinHandle,
 };
 
 use crate::{
-    Event, Shared, control, dial_back, forward,
+    Event, Shared, control,
+    crew::BUSY_BYTES,
+    dial_back, forward,
     handshake::{self, Failure, Purpose},
     path,
     peers::Lane,
@@ -27,6 +30,8 @@ use crate::{
 /// has asked for this cluster's name goes last. So however slow a member's handshake is, and however
 /// many strangers come meanwhile, they can't push it out.
 const MAX_STRANGERS: usize = 256;
+/// The listener's own thread has enough to do with so many, at half a millisecond each.
+const CROWD: usize = 16;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(200);
 
 struct Stranger {
@@ -44,8 +49,12 @@ pub async fn run(shared: Arc<Shared>, listener: TcpListener) {
                     close_one(&mut strangers).await;
                 }
                 let knows_name = Arc::new(AtomicBool::new(false));
-                let handshake =
-                    tokio::spawn(admit(shared.clone(), stream, from, knows_name.clone()));
+                let admission = admit(shared.clone(), stream, from, knows_name.clone());
+                let handshake = if strangers.len() < CROWD {
+                    tokio::spawn(admission)
+                } else {
+                    shared.helpers.spawn(0, admission)
+                };
                 strangers.push_back(Stranger { handshake, knows_name });
             }
             Err(error) => {
@@ -123,8 +132,10 @@ async fn admit(
             ));
         }
         Purpose::Forward { to, is_link } => {
-            let ends = (greeting.from, to);
-            tokio::spawn(forward::run(shared, membership, session.into_socket(), ends, is_link));
+            let Ok(caller) = session.into_socket().into_std() else { return };
+            let run =
+                forward::run(shared.clone(), membership, caller, (greeting.from, to), is_link);
+            shared.helpers.spawn(BUSY_BYTES, run.map(drop));
         }
     }
 }

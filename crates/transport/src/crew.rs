@@ -1,9 +1,10 @@
-//! The threads that move one lane's bytes.
+//! Threads that share one kind of work, such as moving one lane's bytes.
 //!
 //! Each has a runtime of its own, so whatever wakes a transfer wakes just the thread that runs it. In one
 //! shared runtime that thread would wake a second to look for work, and while it copied nobody would watch
-//! the other sockets. A transfer is given its thread when it begins. All but the first thread are started when
-//! they are first wanted, so a node that is never busy has one. The short lane also has
+//! the other sockets. A transfer is given its thread when it begins. Each thread is started when it is
+//! first wanted. The user's programs may have used up the limit on threads by then, so a crew has a stand-in,
+//! which runs already. The short lane also has
 //! [the node's loop](crate::on_loop), which comes before them all while it has time.
 
 use std::{
@@ -22,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{lock, on_loop::Loop};
 
 /// A thread moves fewer bytes than this in the time that another would take to wake.
-const BUSY_BYTES: u64 = 256 << 10;
+pub const BUSY_BYTES: u64 = 256 << 10;
 /// A longer transfer gains next to nothing from the loop, and its page faults would hold that up.
 const MOST_BYTES_ON_LOOP: u64 = 2 << 20;
 /// What a transfer costs beside its bytes.
@@ -40,7 +41,8 @@ impl Seat {
 
 pub struct Crew {
     name: &'static str,
-    first: Handle,
+    /// Does the work if not even the first thread can be started.
+    stand_in: Handle,
     members: Vec<Arc<Member>>,
     node_loop: OnceLock<(Arc<Loop>, Arc<Member>)>,
     stopped: CancellationToken,
@@ -103,16 +105,15 @@ impl Drop for Job {
 }
 
 impl Crew {
-    pub fn start(name: &'static str, most_threads: usize) -> io::Result<Self> {
+    pub fn new(name: &'static str, most_threads: usize, stand_in: Handle) -> Self {
+        let members = (0..most_threads).map(|_| Arc::default()).collect();
         let stopped = CancellationToken::new();
-        let (first, thread) = start_thread(name, stopped.clone())?;
-        let members: Vec<Arc<Member>> = (0..most_threads).map(|_| Arc::default()).collect();
-        *lock(&members[0].thread) = Some((first.clone(), thread));
-        Ok(Self { name, first, members, node_loop: OnceLock::new(), stopped })
+        Self { name, stand_in, members, node_loop: OnceLock::new(), stopped }
     }
 
-    pub fn first(&self) -> &Handle {
-        &self.first
+    /// Starts that thread if need be.
+    pub fn first(&self) -> Handle {
+        self.runtime_of(0).unwrap_or_else(|| self.stand_in.clone())
     }
 
     pub fn add_loop(&self, node_loop: Arc<Loop>) {
@@ -121,10 +122,14 @@ impl Crew {
 
     /// Where a connection waits that has had no work for a while.
     pub fn home(&self) -> (Seat, Runner) {
-        match self.node_loop.get().filter(|(node_loop, _)| !node_loop.is_busy()) {
-            Some((node_loop, _)) => (Seat::LOOP, Runner::Loop(node_loop.clone())),
-            None => (Seat::FIRST, Runner::Thread(self.first.clone())),
+        match self.loop_with_time() {
+            Some(node_loop) => (Seat::LOOP, Runner::Loop(node_loop.clone())),
+            None => (Seat::FIRST, Runner::Thread(self.first())),
         }
+    }
+
+    pub fn loop_with_time(&self) -> Option<&Arc<Loop>> {
+        self.node_loop.get().map(|(node_loop, _)| node_loop).filter(|it| !it.is_busy())
     }
 
     pub fn has_work(&self) -> bool {
@@ -142,13 +147,31 @@ impl Crew {
             return Job::new(usual, Runner::Loop(node_loop.clone()), member, bytes);
         }
         let usual = if usual == Seat::LOOP { Seat::FIRST } else { usual };
+        let (index, runtime) = self.least_busy(usual);
+        Job::new(Seat(index), Runner::Thread(runtime), &self.members[index], bytes)
+    }
+
+    /// Runs a task that is no transfer. For as long as it lasts, it counts as one of that many bytes.
+    pub fn spawn(
+        &self,
+        bytes: u64,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> tokio::task::JoinHandle<()> {
+        let (index, runtime) = self.least_busy(Seat::FIRST);
+        let job =
+            Job::new(Seat(index), Runner::Thread(runtime.clone()), &self.members[index], bytes);
+        runtime.spawn(async move {
+            let _job = job;
+            task.await;
+        })
+    }
+
+    fn least_busy(&self, usual: Seat) -> (usize, Handle) {
         let load = |index: &usize| self.members[*index].bytes.load(Relaxed) / BUSY_BYTES;
         let best = [usual.0].into_iter().chain(0..self.members.len()).min_by_key(load);
-        // The user's programs may have used up the limit on threads.
-        let (index, runtime) = (best.into_iter().chain([usual.0]))
+        (best.into_iter().chain([usual.0]))
             .find_map(|index| Some((index, self.runtime_of(index)?)))
-            .unwrap_or_else(|| (0, self.first.clone()));
-        Job::new(Seat(index), Runner::Thread(runtime), &self.members[index], bytes)
+            .unwrap_or_else(|| (0, self.first()))
     }
 
     fn runtime_of(&self, index: usize) -> Option<Handle> {
@@ -196,7 +219,9 @@ mod tests {
 
     #[test]
     fn transfers_spread_only_while_the_usual_thread_is_busy() {
-        let crew = Crew::start("test", 3).unwrap();
+        let stand_in = Builder::new_current_thread().build().unwrap();
+        let crew = Crew::new("test", 3, stand_in.handle().clone());
+        assert_eq!(threads(&crew), 0);
         let take = |bytes| crew.take_on(bytes, Seat::FIRST);
         (0..9).for_each(|_| assert_eq!(take(4 << 20).seat, Seat::FIRST));
         assert_eq!([1000; 8].map(take).map(|job| job.seat), [Seat::FIRST; 8]);

@@ -96,10 +96,11 @@ fn close_quietest(joints: &[Arc<Joint>], count: usize) -> bool {
 pub async fn run(
     shared: Arc<Shared>,
     membership: Arc<Membership>,
-    caller: TcpStream,
+    caller: std::net::TcpStream,
     (from, to): (NodeId, NodeId),
     is_link: bool,
 ) -> Option<()> {
+    let caller = TcpStream::from_std(caller).ok()?;
     let target = membership.introduced(from).and(membership.introduced(to))?;
     let (near, far) = (membership.pool(from), membership.pool(to));
     let joining = near.closed.run_until_cancelled(join(&shared, caller, &target.address, is_link));

@@ -181,9 +181,11 @@ struct Shared {
     crews: [Crew; 2],
     /// The first of the short lane's.
     short_runtime: runtime::Handle,
-    /// Runs all else that could keep a short transfer waiting: new callers, detours and questions.
+    /// Runs all else that could keep a short transfer waiting: new callers, searches for detours and questions.
     /// Its blocking threads read the disk, so one that hangs holds up no dial.
     long_runtime: runtime::Handle,
+    /// Take from that thread what could fill it: a crowd of callers, and the bytes of others' detours.
+    helpers: Crew,
     /// One thread, so that no transfer can hold up the log. Its blocking threads look up hosts' names.
     control_runtime: runtime::Handle,
     control: control::Connections,
@@ -261,9 +263,10 @@ impl Transport {
         // Enough to send one value's stripes while another's arrive. Idle threads only sleep.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let most = cores.clamp(2, 8);
-        let crews = [Crew::start("transport", most)?, Crew::start("transport-long", most)?];
-        let long = Threads::start("transport-rest", cores.clamp(2, 4))?;
-        let control = Threads::start("transport-log", 1)?;
+        let (long, control) = (Threads::start("transport-rest")?, Threads::start("transport-log")?);
+        keep_a_blocking_thread(&control.handle);
+        let short = Crew::new("transport", most, long.handle.clone());
+        let short_runtime = short.first();
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -272,9 +275,10 @@ impl Transport {
             local_addr: listener.local_addr()?,
             endpoint: handshake::endpoint(&config.secret),
             encrypts_values: config.encrypts_values,
-            short_runtime: crews[Lane::Short as usize].first().clone(),
-            crews,
+            crews: [short, Crew::new("transport-long", most, short_runtime.clone())],
+            short_runtime,
             long_runtime: long.handle.clone(),
+            helpers: Crew::new("transport-help", most.min(4), long.handle.clone()),
             control_runtime: control.handle.clone(),
             control: control::Connections::default(),
             on_event: Box::new(on_event),
@@ -369,6 +373,11 @@ impl Transport {
     /// Stops new pulls of `value`. One that has begun keeps the blob until it ends or stalls.
     pub fn withdraw(&self, value: ValueId) {
         let _withdrawn = lock(&self.shared.published).remove(&value);
+    }
+
+    /// For a node that will spill, at its start. It can then serve from its disk when no thread is to be had.
+    pub fn prepare_to_serve_spilled(&self) {
+        keep_a_blocking_thread(&self.shared.long_runtime);
     }
 
     /// Sets the copy on the disk that is served while none is published in memory.
@@ -655,14 +664,17 @@ impl Transport {
 
 impl Drop for Transport {
     fn drop(&mut self) {
-        self.shared.crews.iter().for_each(Crew::stop);
+        self.shared.crews.iter().chain([&self.shared.helpers]).for_each(Crew::stop);
     }
 }
 
-/// A runtime that outlasts a shortage of threads, which the node shares with its user's programs.
-///
-/// Tokio panics if it has no thread for blocking work and can start none. So one is made at the start
-/// and kept, and the work then queues for it.
+/// Tokio panics if it has no thread for blocking work and can start none, and the node shares its limit
+/// on threads with its user's programs. With one made at the start, the work queues for that.
+fn keep_a_blocking_thread(runtime: &runtime::Handle) {
+    runtime.spawn_blocking(|| ());
+}
+
+/// A runtime with one thread for its tasks. It never lets go of those that it starts for blocking work.
 ///
 /// Dropping this does not wait long for a name lookup, which nothing can interrupt.
 struct Threads {
@@ -671,13 +683,12 @@ struct Threads {
 }
 
 impl Threads {
-    fn start(name: &str, count: usize) -> io::Result<Self> {
+    fn start(name: &str) -> io::Result<Self> {
         const FOR_EVER: Duration = Duration::from_secs(1 << 32);
         const MOST_BLOCKING: usize = 64;
         let mut builder = runtime::Builder::new_multi_thread();
         builder.thread_keep_alive(FOR_EVER).max_blocking_threads(MOST_BLOCKING);
-        let runtime = builder.worker_threads(count).thread_name(name).enable_all().build()?;
-        runtime.spawn_blocking(|| ());
+        let runtime = builder.worker_threads(1).thread_name(name).enable_all().build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }

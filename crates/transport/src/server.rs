@@ -79,7 +79,8 @@ impl Server {
                 Some((work, job)) => Box::pin(self.carry_out(work, job)).await?,
                 None => None,
             };
-            let is_away = seat != Seat::LOOP && self.shared.crew(self.lane).home().0 == Seat::LOOP;
+            let is_away =
+                seat != Seat::LOOP && self.shared.crew(self.lane).loop_with_time().is_some();
             let work = match unanswered {
                 Some(request) => Work::Asked(request),
                 None => tokio::select! {

@@ -106,7 +106,7 @@ impl Workers {
             tally: Tally::default(),
             settings: settings.clone(),
             poller,
-            waker: Waker::start()?,
+            waker: Waker::new(),
             mailbox_body_bytes: mailbox_body_bytes(memory_bytes),
             sessions: FxHashMap::default(),
             shelves: Shelves::default(),

@@ -27,7 +27,7 @@ const MOST_THREADS: usize = 4;
 
 pub struct Waker {
     sleepers: Vec<Sleeper>,
-    /// The first is there from the start. Another starts when all have a batch waiting.
+    /// One starts when there is none without a batch waiting.
     threads: Vec<Thread>,
     /// When the loop will have made up for the wake-ups that it has made itself.
     rested_at: Instant,
@@ -60,13 +60,13 @@ impl Thread {
 }
 
 impl Waker {
-    pub fn start() -> io::Result<Self> {
-        Ok(Self {
+    pub fn new() -> Self {
+        Self {
             sleepers: Vec::new(),
-            threads: vec![Thread::start()?],
+            threads: Vec::new(),
             rested_at: Instant::now(),
             is_loop_behind: false,
-        })
+        }
     }
 
     pub fn add(&mut self, sleeper: Option<Sleeper>) {
@@ -92,9 +92,11 @@ impl Waker {
         }
         while !self.sleepers.is_empty() {
             let batch = Vec::from_iter(self.sleepers.drain(..BATCH.min(self.sleepers.len())));
-            let thread = self.least_busy();
-            thread.waiting.fetch_add(batch.len(), Relaxed);
-            _ = thread.batches.send(batch);
+            // If no thread can be started, dropping the batch wakes them from here.
+            if let Some(thread) = self.least_busy() {
+                thread.waiting.fetch_add(batch.len(), Relaxed);
+                _ = thread.batches.send(batch);
+            }
         }
     }
 
@@ -107,11 +109,11 @@ impl Waker {
         has_time
     }
 
-    fn least_busy(&mut self) -> &Thread {
+    fn least_busy(&mut self) -> Option<&Thread> {
         let are_all_busy = self.threads.iter().all(|thread| thread.batches_waiting() > 0);
         if are_all_busy && self.threads.len() < MOST_THREADS {
             self.threads.extend(Thread::start());
         }
-        self.threads.iter().min_by_key(|thread| thread.batches_waiting()).expect("there is one")
+        self.threads.iter().min_by_key(|thread| thread.batches_waiting())
     }
 }

@@ -1,6 +1,7 @@
 """The rows of `scale` that are about many hosts. Each host has one process of workers."""
 
 import contextlib
+import functools
 import math
 import os
 import random
@@ -28,6 +29,8 @@ TIMED_NAMES = 200
 VALUE_BYTES = 128 << 10
 EXCHANGE_EVERY_S = 1.0
 TIMEOUT_S = 60.0
+# In a failure. Older builds have none.
+MOST_STREAMS = 32 if hasattr(moorings.Worker, "writer") else 0
 SQUEEZE = 8  # In an overload, the nodes have one in so many of the cores.
 RECOVERY_S = 25  # They then have this long to come back to rest.
 
@@ -45,21 +48,31 @@ def idle(options: Namespace) -> dict[str, float]:
             "start_cpu_s_a_node": start_cpu / options.nodes,
             "cpu_percent_a_node": 100 * cores / options.nodes,
             "sockets_a_node": statistics.mean(map(_sockets, folders)),
-            "threads_a_node": statistics.mean(len(os.listdir(it / "task")) for it in folders),
+            "threads_a_node": _threads(cluster.nodes),
+            "megabytes_a_node": statistics.mean(map(_own_bytes, folders)) / 1e6,
         }
 
 
 def failure(options: Namespace, is_overloaded: bool = False) -> dict[str, float]:
-    """A tenth of the hosts pause and then die, while each other one sends values to the next."""
+    """A tenth of the hosts pause and then die, while each other one sends values to the next.
+
+    Some of those also write a stream each, which others read.
+    """
     doomed = random.Random(options.seed).sample(range(options.nodes), max(options.nodes // 10, 1))
-    with _crewed(options, options.nodes - len(doomed), _pass_values) as (cluster, crew):
+    hosts = options.nodes - len(doomed)
+    streams = min(hosts // 2, MOST_STREAMS)
+    roles = [(_pass_values, rank) for rank in range(hosts)]
+    ranks = random.Random(options.seed).sample(range(hosts), 2 * streams)
+    for number, (writer, reader) in enumerate(zip(ranks[::2], ranks[1::2], strict=True)):
+        roles += [(_write_stream, writer, number), (_read_stream, reader, number)]
+    with _crewed(options, len(roles), functools.partial(_play, roles)) as (cluster, crew):
         victims = [cluster.nodes[index] for index in doomed]
         others = [node for node in cluster.nodes if node not in victims]
         ids = {node.id for node in others}
         # Long enough for the dead to be expelled, which is a barrier.
         aftermath_s = float(options.set.get("expel_after", 30)) + 5
         crew.tell([node.address for node in others])
-        workers = list(crew.hear().values())
+        workers = list(crew.hear().values())[:hosts]
         view = internals.status_of(others[0])["view"]
         seconds = options.warm_up + options.duration + PAUSE_S + aftermath_s
         seconds += RECOVERY_S * is_overloaded
@@ -81,17 +94,21 @@ def failure(options: Namespace, is_overloaded: bool = False) -> dict[str, float]
         calm, troubled = _cores(others, lambda: time.sleep(options.duration)), _cores(others, fail)
         after = [_cores(others, lambda: time.sleep(1)) for _ in range(RECOVERY_S * is_overloaded)]
         busy_s = max((n + 1 for n, cores in enumerate(after) if cores > 2 * calm), default=0)
-        waits = [wait for some in crew.hear().values() for wait in some]
+        answers = list(crew.hear().values())
+        waits = [wait for some in answers[:hosts] for wait in some]
+        item_waits = [wait for some in answers[hosts:] for wait in some]
         if not (status := internals.status_of(others[0])):
             raise Failed("the cluster gave no status after the failure")
         return {
             "live_hosts_expelled": len(ids - set(status["hosts"])),
             "median_wait_s": statistics.median(waits),
             "worst_wait_s": max(waits),
+            "worst_stream_wait_s": max(item_waits, default=0),
+            "threads_a_node": _threads(others),
             "cores_before": calm,
             "cores_from_then_on": troubled,
             "views": status["view"] - view,
-            "errors": waits.count(math.inf),
+            "errors": (waits + item_waits).count(math.inf),
         } | ({"back_at_rest_s": busy_s if busy_s < RECOVERY_S else math.inf} if after else {})
 
 
@@ -146,6 +163,11 @@ def all_to_all(options: Namespace) -> dict[str, float]:
         }
 
 
+def _play(roles: list[tuple], index: int, parent: Connection) -> None:
+    job, *arguments = roles[index]
+    job(*arguments, parent)
+
+
 def _pass_values(rank: int, parent: Connection) -> None:
     """Reports each wait, from when the put was due until its bytes had been checked."""
     worker = moorings.connect(parent.recv()[rank])
@@ -167,6 +189,41 @@ def _pass_values(rank: int, parent: Connection) -> None:
         with contextlib.suppress(moorings.Error):  # Its receiver counts it.
             _hand_over(worker, workers[(rank + 1) % len(workers)], key, due)
     receive_until(time.monotonic() + TIMEOUT_S)
+    parent.send(waits + [math.inf] * (count - len(waits)))
+    parent.recv()
+
+
+def _write_stream(rank: int, number: int, parent: Connection) -> None:
+    worker = moorings.connect(parent.recv()[rank])
+    writer = worker.writer(f"stream-{number}", cursors=["reader"], timeout=TIMEOUT_S)
+    parent.send(None)
+    _, start, count, seed = parent.recv()
+    for turn in range(count):
+        due = start + (turn + number / MOST_STREAMS) * EXCHANGE_EVERY_S
+        time.sleep(max(due - time.monotonic(), 0))
+        with contextlib.suppress(moorings.Error):  # Its reader counts it.
+            key = f"{seed}/stream-{number}/{turn}"
+            with worker.put(random.Random(key).randbytes(VALUE_BYTES), timeout=TIMEOUT_S) as handle:
+                writer.append((handle, due), timeout=TIMEOUT_S)
+    parent.send([])
+    parent.recv()
+
+
+def _read_stream(rank: int, number: int, parent: Connection) -> None:
+    """Reports each wait, from when the put was due until the item had been checked and done."""
+    worker = moorings.connect(parent.recv()[rank])
+    reader = worker.reader(f"stream-{number}", cursor="reader", timeout=TIMEOUT_S)
+    parent.send(None)
+    _, _, count, seed = parent.recv()
+    waits: list[float] = []
+    with contextlib.suppress(moorings.Error, TimeoutError):
+        for turn in range(count):
+            item = reader.read(timeout=TIMEOUT_S)
+            assert item, "the writer never closes"
+            handle, due = item.body
+            is_right = _is_right(handle, f"{seed}/stream-{number}/{turn}")
+            item.done(timeout=TIMEOUT_S)
+            waits.append(time.monotonic() - due if is_right else math.inf)
     parent.send(waits + [math.inf] * (count - len(waits)))
     parent.recv()
 
@@ -235,6 +292,16 @@ def _cores(nodes: list[LocalNode], meanwhile: Callable[[], None]) -> float:
     began, before = time.monotonic(), _cpu_seconds(nodes)
     meanwhile()
     return (_cpu_seconds(nodes) - before) / (time.monotonic() - began)
+
+
+def _threads(nodes: list[LocalNode]) -> float:
+    return statistics.mean(len(os.listdir(f"/proc/{node.pid}/task")) for node in nodes)
+
+
+def _own_bytes(process: Path) -> int:
+    """What is resident, and neither a file's nor shared."""
+    resident, shared = map(int, (process / "statm").read_text().split()[1:3])
+    return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
 
 
 def _sockets(process: Path) -> int:

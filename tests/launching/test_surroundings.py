@@ -90,7 +90,7 @@ def test_a_node_whose_output_is_not_read_works_and_stops(tmp_path):
 
 def test_an_idle_host_takes_so_few_process_ids_that_two_thousand_fit_on_a_machine(start):
     """A machine often has 32,768, and a worker takes two."""
-    node = psutil.Process(start(3).nodes[0].pid)
+    node = psutil.Process(start(1, copies=1).nodes[0].pid)
     eventually(lambda: sum(it.num_threads() for it in [node, *node.children()]) <= 13)
 
 

@@ -10,16 +10,13 @@ use std::{
     time::Duration,
 };
 
-use futures_util::FutureExt;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinHandle,
 };
 
 use crate::{
-    Event, Shared, control,
-    crew::BUSY_BYTES,
-    dial_back, forward,
+    Event, Shared, control, dial_back, forward,
     handshake::{self, Failure, Purpose},
     path,
     peers::Lane,
@@ -132,10 +129,8 @@ async fn admit(
             ));
         }
         Purpose::Forward { to, is_link } => {
-            let Ok(caller) = session.into_socket().into_std() else { return };
-            let run =
-                forward::run(shared.clone(), membership, caller, (greeting.from, to), is_link);
-            shared.helpers.spawn(BUSY_BYTES, run.map(drop));
+            let ends = (greeting.from, to);
+            tokio::spawn(forward::run(shared, membership, session.into_socket(), ends, is_link));
         }
     }
 }

@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Shared,
+    crew::BUSY_BYTES,
     handshake::Failure,
     lock,
     peers::Membership,
@@ -96,26 +97,37 @@ fn close_quietest(joints: &[Arc<Joint>], count: usize) -> bool {
 pub async fn run(
     shared: Arc<Shared>,
     membership: Arc<Membership>,
-    caller: std::net::TcpStream,
+    caller: TcpStream,
     (from, to): (NodeId, NodeId),
     is_link: bool,
 ) -> Option<()> {
-    let caller = TcpStream::from_std(caller).ok()?;
     let target = membership.introduced(from).and(membership.introduced(to))?;
     let (near, far) = (membership.pool(from), membership.pool(to));
-    let joining = near.closed.run_until_cancelled(join(&shared, caller, &target.address, is_link));
-    if let Err(error) = far.closed.run_until_cancelled(joining).await?? {
-        tracing::debug!("no longer forwarding from {from} to {to}: {error}");
+    let (for_joint, filled) = (shared.clone(), CancellationToken::new());
+    let is_filled = filled.clone().cancelled_owned();
+    let mut forwarding = Box::pin(async move {
+        let joining = join(&for_joint, caller, &target.address, is_link, filled);
+        let joining = far.closed.run_until_cancelled(near.closed.run_until_cancelled(joining));
+        if let Some(Some(Err(error))) = joining.await {
+            tracing::debug!("no longer forwarding from {from} to {to}: {error}");
+        }
+    });
+    // Most are probes, which must not start a thread on every member whenever some host is silent.
+    tokio::select! {
+        () = &mut forwarding => {}
+        () = is_filled => drop(shared.helpers.spawn(BUSY_BYTES, forwarding)),
     }
     Some(())
 }
 
-/// No end ever closes only its own direction, so the first to close ends both.
+/// No end ever closes only its own direction, so the first to close ends both. `filled` is set off by the
+/// first read that fills a buffer.
 async fn join(
     shared: &Shared,
     mut caller: TcpStream,
     address: &str,
     is_link: bool,
+    filled: CancellationToken,
 ) -> io::Result<()> {
     let mut callee = within(STALL_LIMIT, socket::connect(shared, address)).await?;
     let number = caller.as_raw_fd().max(callee.as_raw_fd()) as usize;
@@ -125,17 +137,25 @@ async fn join(
     };
     let ((asked, to_caller), (answered, to_callee)) = (caller.split(), callee.split());
     tokio::select! {
-        outcome = joint.copy(asked, to_callee) => outcome,
-        outcome = joint.copy(answered, to_caller) => outcome,
+        outcome = joint.copy(asked, to_callee, &filled) => outcome,
+        outcome = joint.copy(answered, to_caller, &filled) => outcome,
         () = joint.closed.cancelled() => Ok(()),
     }
 }
 
 impl Joint {
-    async fn copy(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
+    async fn copy(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        filled: &CancellationToken,
+    ) -> io::Result<()> {
         let mut buffer = Vec::with_capacity(BUFFER_BYTES);
         while from.read_buf(&mut buffer).await? > 0 {
             *lock(&self.moved_at) = Instant::now();
+            if buffer.len() == BUFFER_BYTES {
+                filled.cancel();
+            }
             to.write_all(&buffer).await?;
             buffer.clear();
         }

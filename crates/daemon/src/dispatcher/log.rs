@@ -16,8 +16,9 @@ impl Dispatcher {
         self.host.on_log(message);
         let done = self.readers.extract_if(.., |(read, _)| self.host.has_read(*read));
         done.for_each(|(_, reply)| _ = reply.send(()));
-        if self.host.has_left() {
-            self.stop_at = self.stop_at.map(|_| self.now);
+        // That goes through the members, which is too much for each entry.
+        if self.stop_at.is_some() && self.host.has_left() {
+            self.stop_at = Some(self.now);
         }
         if may_change_members {
             self.note_silences();

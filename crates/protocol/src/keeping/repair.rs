@@ -305,7 +305,9 @@ impl<'a> Repair<'a> {
             || !situation.has_saved_values && spanning.count() >= MOST_GROUPS_PER_NODE / 2;
         let is_heard = |keeper: &NodeId| !self.health.unheard.contains(keeper);
         let heard = Vec::from_iter(group.keepers.iter().copied().filter(is_heard));
-        if backup.is_none() || view.spans_racks(&heard) || is_in_reserve() {
+        // With no rack of its own it would go through every member and group in vain, at each review.
+        let has_rack = view.members.get(&me).is_some_and(|it| it.profile.rack.is_some());
+        if backup.is_none() || !has_rack || view.spans_racks(&heard) || is_in_reserve() {
             return group.newcomer.map(|_| Step::Recruit(None));
         }
         let is_elsewhere =

@@ -7,14 +7,20 @@
 //! - A join strikes only stores that it names, and that had its seat and address.
 //! - Each number of a member's changes is carried out once at most.
 
-use std::{collections::BTreeMap, mem::take, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+    time::Duration,
+};
 
 use crate::{
     Change, Flaw, NodeId, Settings, Time, View,
     table::{Changes, Difference, Entry, Join, Table},
 };
 
-const MOST_JOINS: usize = 16;
+/// A view takes this many joins, or one for each this many members if that is more. Every member goes through
+/// every view, so with a fixed number the work of a start would grow with the cube of the hosts.
+const JOINS_IN_A_VIEW: usize = 16;
 
 /// Every member works on each view. So the next waits this long for each member, up to a limit.
 const REST: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(100));
@@ -120,9 +126,10 @@ impl Views {
             return None;
         }
         let rest = |(each, most): (Duration, Duration)| most.min(each * view.members.len() as u32);
-        let has_joins = changes.iter().any(|change| matches!(change, Change::Join(_)));
-        let least =
-            if has_joins { Duration::ZERO } else { LEAST_REPAIR_REST * view.members.len() as u32 };
+        let least = match changes.iter().filter(|it| matches!(it, Change::Join(_))).count() {
+            0 => LEAST_REPAIR_REST * view.members.len() as u32,
+            joins => rest(REST) * (joins / JOINS_IN_A_VIEW) as u32,
+        };
         self.rests_until = now + rest(REST).max(least);
         if changes.iter().any(|change| self.can_wait(view, change)) {
             self.aimed_rest_until = now + rest(AIMED_REST);
@@ -149,12 +156,17 @@ impl Views {
     /// If nobody has left since a join was asked for, and its store is no member, it has not been
     /// carried out. Its sender asks again in each view.
     fn take_joins(&mut self, view: &View) -> Vec<Change> {
+        if self.joins.is_empty() {
+            return Vec::new();
+        }
+        let stores = BTreeSet::from_iter(view.members.values().map(|member| member.profile.store));
         self.joins.retain(|store, join| {
             (join.departures == view.departures() || self.settings.has(Flaw::StaleJoin))
-                && view.members.values().all(|member| member.profile.store != *store)
+                && !stores.contains(store)
         });
         let mut changes = Vec::new();
-        let joins = std::iter::from_fn(|| self.joins.pop_first()).take(MOST_JOINS);
+        let most = JOINS_IN_A_VIEW.max(view.members.len() / JOINS_IN_A_VIEW);
+        let joins = std::iter::from_fn(|| self.joins.pop_first()).take(most);
         for (id, (_, join)) in (view.next_joiner().0..).zip(joins) {
             let Join { profile, predecessors, is_draining, .. } = join;
             let struck = view.known().filter(|(_, old)| {

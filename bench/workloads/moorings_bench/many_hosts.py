@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import math
 import os
 import random
@@ -73,7 +74,7 @@ def failure(options: Namespace, is_overloaded: bool = False) -> dict[str, float]
         aftermath_s = float(options.set.get("expel_after", 30)) + 5
         crew.tell([node.address for node in others])
         workers = list(crew.hear().values())[:hosts]
-        view = internals.status_of(others[0])["view"]
+        view = _status(others[0])["view"]
         seconds = options.warm_up + options.duration + PAUSE_S + aftermath_s
         seconds += RECOVERY_S * is_overloaded
         crew.tell((workers, time.monotonic(), int(seconds / EXCHANGE_EVERY_S), options.seed))
@@ -97,8 +98,7 @@ def failure(options: Namespace, is_overloaded: bool = False) -> dict[str, float]
         answers = list(crew.hear().values())
         waits = [wait for some in answers[:hosts] for wait in some]
         item_waits = [wait for some in answers[hosts:] for wait in some]
-        if not (status := internals.status_of(others[0])):
-            raise Failed("the cluster gave no status after the failure")
+        status = _status(others[0])
         return {
             "live_hosts_expelled": len(ids - set(status["hosts"])),
             "median_wait_s": statistics.median(waits),
@@ -292,6 +292,14 @@ def _cores(nodes: list[LocalNode], meanwhile: Callable[[], None]) -> float:
     began, before = time.monotonic(), _cpu_seconds(nodes)
     meanwhile()
     return (_cpu_seconds(nodes) - before) / (time.monotonic() - began)
+
+
+def _status(node: LocalNode) -> dict:
+    """It asks every host, which takes seconds among thousands."""
+    try:
+        return json.loads(internals._native.status(node.address, TIMEOUT_S))
+    except moorings.Error as error:
+        raise Failed(f"the cluster gave no status: {error}") from None
 
 
 def _threads(nodes: list[LocalNode]) -> float:

@@ -313,7 +313,8 @@ impl View {
     }
 
     pub fn spans_racks(&self, keepers: &[NodeId]) -> bool {
-        keepers.iter().any(|one| keepers.iter().any(|other| self.racks_differ(*one, *other)))
+        let mut racks = keepers.iter().filter_map(|it| self.members.get(it)?.profile.rack.as_ref());
+        racks.next().is_some_and(|first| racks.any(|other| other != first))
     }
 
     pub(crate) fn racks_differ(&self, one: NodeId, other: NodeId) -> bool {

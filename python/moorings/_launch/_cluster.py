@@ -37,6 +37,8 @@ from ._node_command import (
 # 127.0.0.1 is left to everything else, so that a firewall rule can single out one node.
 FIRST_HOST = ipaddress.IPv4Address("127.0.0.2")
 ARBITER_HOST = "127.255.0.1"
+# More would only wait for their turn, and take the cores from the log's leader meanwhile.
+MOST_JOINING = 128
 NO_REGISTRY = (
     "there is no registry any more: leave `registry=` out, or to add hosts to a running cluster, "
     "give `join=`, as in `join=other.join`"
@@ -177,10 +179,12 @@ class LocalCluster:
             founder, *joiners = added
             founder._found(self._voters)
             self.join = founder.listen
-        for node in joiners:
+        for place, node in enumerate(joiners):
+            if place >= MOST_JOINING:
+                joiners[place - MOST_JOINING]._await_joined(deadline)
             node._join = node._join or self.join
             node._launch()
-        for node in joiners:
+        for node in joiners[-MOST_JOINING:]:
             node._await_joined(deadline)
         self.nodes += added
         if self._voters is not None:

@@ -52,3 +52,5 @@ The fix broke a promise and cured this bug only in part, so it was undone, with 
 
 A tester made that attack on the present fix. With 18 of 19 paths cut the slowest message took 1.6 s. With 13 of 27 cut, and 25 ms each way on all of them, it took 2.0 to 2.1 s, and 1.9 to 2.0 s without the fix.
 But a cut that came just after another had healed broke the promise: [bug 301](301-healed-cut-holds-back-detours.md). Cuts on a host that is really congested were not tried.
+
+**With a thousand nodes.** 1,024 nodes under load on 32 cores starve the log's leader, and did not come to rest in three runs. [The figures](../decisions/threads-of-a-node.md#what-the-large-runs-showed) are with the count of a node's threads.

@@ -141,6 +141,7 @@
 - [The fused put and send](fused.md). How a put's future travels, delivery with a pin, and why delivery by the backup was not kept.
 - [The pages of a handoff](pages-of-a-handoff.md). Where the workers' CPU beyond f7ed91f's goes. Ordering functions gained under 2% with LTO, and reusing buffers and reading ahead gained nothing.
 - [The small values in a burst](small-values-in-a-burst.md). A flat profile, and four trials with no gain.
+- [The threads of a node](threads-of-a-node.md). An idle host takes 13 process ids in place of 20, and what stops 1,024 and 2,000 nodes on one machine now.
 - [The trips of a put](trips-of-a-put.md). What each trip through a loop costs a put, why urgent output leaves first, and why ready room and leases do not pay.
 - [Where one exchange's microseconds go](cold-hops.md). Where one exchange's microseconds go, through each interface.
 - [Who gets room](admission.md). Who gets room, as one part of the protocol.

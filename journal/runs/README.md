@@ -10,6 +10,7 @@
 - [Changes to tests, checked by someone else](test-changes.md). Whether each is as strict as before.
 - [Checking shedding, and lookups beside repairs](checking-shedding.md). A deadlock behind a slow consumer, lookups beside a silent former owner, and a verdict on each changed fault test.
 - [Checking the overdrafts and the moves](checking-overdrafts-and-moves.md). Four bugs, and the judge of room.
+- [Delaying threads](delaying-threads.md). The slow tests and the expected failures, with single threads delayed at random.
 - [Earlier figures](earlier-figures.md). Release 0.2.0, and the builds between it and those series.
 - [Figures with direct messages](figures-with-direct-messages.md). Every run of four series, in which the p99 at full load gained nothing.
 - [Garbage at a real node's doors](garbage.md). Attacking real nodes while honest workers carry on.

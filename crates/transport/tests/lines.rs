@@ -61,14 +61,18 @@ impl Crowd {
 
     /// A chain from host 1 to the last, which can't get beyond 3 MiB until it is released.
     fn chain(count: u32, lane: impl Fn(u32) -> Lane) -> (Self, Vec<Pull>) {
-        let crowd = Self::new(count, LARGE, lane);
+        Self::new(count, LARGE, lane).in_a_chain()
+    }
+
+    fn in_a_chain(self) -> (Self, Vec<Pull>) {
+        let (count, crowd) = (self.hosts.len(), self);
         crowd.sources[1].replies.hold_at.store(3 * MIB, SeqCst);
         let join = |host: usize| {
             let pull = crowd.pull(host);
             eventually(|| crowd.bytes_sent(host - 1) > MIB);
             pull
         };
-        let pulls = (1..count as usize).map(join).collect();
+        let pulls = (1..count).map(join).collect();
         (crowd, pulls)
     }
 
@@ -114,10 +118,13 @@ fn sound(_: u32) -> Lane {
 
 #[test]
 fn each_host_sends_a_large_value_once_and_before_it_has_it_all() {
-    let (crowd, pulls) = Crowd::chain(6, sound);
+    let crowd = Crowd::new(6, LARGE, sound);
+    crowd.hosts.iter().for_each(|host| host.transport.keep_places_in_lines());
+    let (crowd, pulls) = crowd.in_a_chain();
     crowd.release();
     (1..6).for_each(|host| crowd.expect_bytes(host));
-    (0..5).for_each(|host| assert!((1.0..1.2).contains(&crowd.copies_sent(host))));
+    let sent = Vec::from_iter((0..5).map(|host| crowd.copies_sent(host)));
+    assert!(sent.iter().all(|copies| (1.0..1.2).contains(copies)), "{sent:?}");
     drop(pulls);
     crowd.expect_no_memory_kept();
 }
@@ -179,7 +186,7 @@ fn only_the_host_behind_a_broken_silent_or_lying_one_goes_back_to_the_source() {
             Crowd::chain(6, |host| if host == 2 { fault() } else { Lane::default() });
         crowd.release();
         (1..6).for_each(|host| crowd.expect_bytes(host));
-        assert!((1.5..2.0).contains(&crowd.copies_sent(0)));
+        assert!((1.5..2.0).contains(&crowd.copies_sent(0)), "{}", crowd.copies_sent(0));
         drop(pulls);
         crowd.expect_no_memory_kept();
     }

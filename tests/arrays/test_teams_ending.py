@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -81,9 +82,13 @@ def make_spares(workers, counts):
 def test_a_spare_team_that_is_kept_never_mixes_steps(a, b, c, spares):
     _kept = make_spares((a, b, c), spares)
     for day, timeout in enumerate([0.5, SECONDS, SECONDS]):
+        # A rank that has yet to hear of the refusal may first find that another has let go.
+        for sender, receiver in itertools.permutations((a, b, c), 2):
+            sender.send(receiver, "behind its news")
+            receiver.recv(timeout=SECONDS)
         errors = on_each(teams_of(a, b, c), lambda it, n=day, t=timeout: put_day(it, n, t))
         assert set(kinds(errors)) <= {"Timeout", "PeerGone", "Refused"}
-    assert all("more teams" in str(it) for it in errors)
+    assert all("more teams" in str(it) for it in errors), errors
 
 
 @pytest.mark.parametrize("spares", [(0, 1, 0), (1, 0, 0), (0, 1, 2)], ids=str)

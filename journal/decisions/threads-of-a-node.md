@@ -40,7 +40,7 @@ Crowds of handshakes still start helpers: 2,000 collapsing nodes went from 26,60
 
 ## What the large runs showed
 
-One run each on 32 virtual cores, with `perf` sampling in all but the first three, which alone had LTO. *Withheld* is the time for which the machine's host kept its cores waiting. No older build ran beside them.
+One run each on 32 virtual cores, mostly with `perf` sampling. Only the first three had LTO. *Withheld* is the time for which the machine's host kept its cores waiting. No older build ran beside them.
 
 | nodes, row | build | withheld, s | result |
 | --- | --- | --- | --- |
@@ -55,7 +55,7 @@ One run each on 32 virtual cores, with `perf` sampling in all but the first thre
 **The leader starves.** Its one thread has the share of any other. In the last run it had 15 to 20% of a core while the load began, and 3% once all cores were full, when it was waiting to run for 97% of the time.
 Followers then miss it for a second, all members look silent, and the redials keep the cores full. That is [the old overload](overload.md), and of the kind of [bug 155](../bugs/155-sixty-nodes-on-four-cores-congest.md).
 
-**The calm load already takes 19 to 24 cores** among 1,024, where 512 took 4.3 in [an earlier run](many-hosts.md). So there is no room for a failure. The profile is flat: half is in the nodes' loops, and no function of ours has 2%.
+**The calm load already leaves few cores idle.** Among 1,024 it took 19 to 24, with the workers and about 7 withheld ones. The nodes alone took 4.3 among 512 in [an earlier run](many-hosts.md). So there is no room for a failure. The profile is flat: half is in the nodes' loops, and no function of ours has 2%.
 An earlier build lost a tenth of 1,024 with a worst wait of 0.18 s. Whether the code has since become dearer, or the withheld cores explain it, is **not known**. Run 8aeee3aa in turn with this build first.
 
 **A start grows with the cube of the hosts.** Each member copies and checks the whole view, twice, for every view. `Table::install`, `View::is_sound` and the copying lead the profile of 2,000.

@@ -200,3 +200,52 @@ The mend, if it is ever needed, is for a node to say what a call lacks when it b
 
 We also read the scenes of the strict expected failures, and of the slow tests that rest on placement, and changed none for that.
 The run also found one slip of [filing the tests by subject](../decisions/tests-by-subject.md): three patterns had their file's old name with an escaped dot, which the script did not take for a path.
+
+## Single threads delayed
+
+A whole node's stall does not show a race between two of its threads, or between a worker's. So we ran the 3,008 fast cases and the Rust tests of real sockets, threads and memory under
+[a library that delays single threads](delaying-threads.md), on seven cores. We also read about 350 fast tests that kill, pause, sleep briefly or give a short timeout.
+Later passes left out Dask, MPI, the compilers and the tests that can't race, which take over half of the CPU.
+
+| longest delay | wake-ups delayed | most of a thread's time | cases | failures of the method | finds |
+| --- | --- | --- | --- | --- | --- |
+| 20 ms, beside a compiler | 25% | 10% | all 3,008 | 10 | 5 |
+| 50 ms, sparing Python's main thread | 40% | 15% | 2,161 | 25 | 1 |
+| 150 ms | 40% | 15% | 926 | 2 | 2 |
+| 160 ms | 2% | 25% | 1,834 | 0 | 1 |
+| 6 ms, sparing the main thread | 50% | 30% | 1,833 | 1 | 0 |
+| 120 ms | 3% | 25% | 313, of Dask and security | 0 | 0 |
+| 80 ms, sparing the main thread | 6% | 35% | 216, four times each | 24 | 1 |
+| 60 ms, sparing the main thread | 20% | 45% | 1,768 | 1 | 1 |
+| Rust: 20, 50, 160 and again 20 ms | 2 to 40% | 10 to 30% | 738 | 0 | 1 |
+
+### What was found
+
+| test | cause | now |
+| --- | --- | --- |
+| `test_the_log_outlives_a_stop_just_after_the_arbiters_death` | [Bug 5892](../bugs/5892-a-dead-voters-last-answer.md), which stopped the log for good. | The system is mended. |
+| Those that need a node's own words at a timeout, [above](#stalls-on-purpose) | [Bug 5891](../bugs/5891-a-stall-hides-the-cause.md). | The system is mended. None failed at 160 ms afterwards. |
+| `test_a_spare_team_that_is_kept_never_mixes_steps` | Rank 0 began the last step before the news of the refusal had reached it, and rightly found that rank 2 had let go. | Each step waits for the news. With strong delays it failed 18 of 48 times before, and 0 of 48 after. |
+| Two of Dask that kill a worker | Dask closes a nanny for good if its worker is not there 15 s after a death. | The scenes' clusters wait an hour. |
+| `test_a_fetch_that_is_cut_half_way_carries_on_through_a_third` | The third got over 4 MiB too much, and the log shows [a trial of speed](#zeros-that-were-taken-for-a-detour). | It leaves out packets of zeros, as does the test of a halo's bytes. |
+| `each_host_sends_a_large_value_once_and_before_it_has_it_all` | Probably a trial or a stall, as in the test of a tree. We did not trace it. | Its hosts keep their places, as in that test. It failed 1 of 20 times before and 0 of 28 after, which proves little. |
+| `test_two_racks_that_are_cut_apart_find_the_one_host_that_reaches_both` | Thirteen nodes have 3 s, and it failed on starved cores with no delays too. Its cut was also 36 commands in turn, so a search could choose a third that was about to be cut. | It runs alone, and every cut is made at once. |
+| `test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time` | It computes for 4 s and has 20. In two whole runs it had taken 6 and 12. | It runs alone. Building the digests' text faster gained only a quarter, since the hashing remains, so that was dropped. |
+
+Reading gave three more. `test_a_dead_nodes_pin_gives_the_right_bytes_or_an_error` now waits until its worker knows of the death. The test of `async for` waits for its five messages, and not for 0.2 s.
+`test_a_part_comes_from_the_other_keeper_when_the_one_that_is_asked_dies` waits until its pauses have taken hold.
+
+### What still fails, and when
+
+| test | at | why |
+| --- | --- | --- |
+| `test_a_wait_for_a_name_outlasts_its_being_unknown_and_is_renewed_after_a_death` | 60 ms and 45%, once | Its last call needs a read of the log within 0.1 s. Only a longer timeout would mend it. |
+| `test_messages_go_round_a_cut_and_every_host_names_it` | 150 ms, once | A message took 3.1 s, where 3 are allowed. |
+| Those with a relay in Python: tampering, strangers, and `TestABrokenPair` | 20 to 50 ms on a quarter or more of wake-ups | Handshakes through the relay time out, and each failure brings more. We put that down to its one thread that accepts, but did not prove it. All passed with rare long delays. |
+
+### Lessons of the method
+
+- **Spare the test's own thread.** A delay there gives all the others time, and hides the usual race, in which the test goes on too soon.
+- **Vary the kind of delay, and not only its length.** Frequent delays use up a busy thread's share, so it never has a long one. Rare long ones found bug 5892. The teams' race passed four passes, and then failed a third of the time once delays of up to 80 ms also fell within bursts of calls.
+- **Don't sleep with the GIL held.** Two tests with a hundred threads ran into their limits only for that.
+- The test that counts a polling loop's sleeps fails under any such library. Nine failures came from Python files that changed under a running pass, and 24 from repeating tests that start themselves again by name.

@@ -77,5 +77,5 @@ An earlier build lost a tenth of 1,024 with a worst wait of 0.18 s. Whether the 
 ## What to try next
 
 - Apply a view in time that goes by its difference, and share one table between the loop and the log's thread.
-- `status` works out who is irreplaceable in time that grows with the square of the hosts. The row `failure` now gives it 60 s in place of 5, since it is not what the row times.
+- `status` works out who is irreplaceable in time that grows with the square of the hosts. The row `failure` now gives it 60 s in place of 5 among over 100 hosts, since it is not what the row times.
 - Check that a leader which has a core of its own, as it has on separate machines, prevents the collapse.

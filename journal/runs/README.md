@@ -9,6 +9,7 @@
 - [Bugs, and the runs that showed them](bugs.md). Each one, with the run that showed it.
 - [Changes to tests, checked by someone else](test-changes.md). Whether each is as strict as before.
 - [Checking shedding, and lookups beside repairs](checking-shedding.md). A deadlock behind a slow consumer, lookups beside a silent former owner, and a verdict on each changed fault test.
+- [Checking the last changes](checking-the-last-changes.md). A second reader's verdict on each changed judge and test, and trials of the rules that changed after dfe92152.
 - [Checking the overdrafts and the moves](checking-overdrafts-and-moves.md). Four bugs, and the judge of room.
 - [Delaying threads](delaying-threads.md). The slow tests and the expected failures, with single threads delayed at random.
 - [Earlier figures](earlier-figures.md). Release 0.2.0, and the builds between it and those series.

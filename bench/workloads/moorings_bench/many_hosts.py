@@ -74,7 +74,7 @@ def failure(options: Namespace, is_overloaded: bool = False) -> dict[str, float]
         aftermath_s = float(options.set.get("expel_after", 30)) + 5
         crew.tell([node.address for node in others])
         workers = list(crew.hear().values())[:hosts]
-        view = _status(others[0])["view"]
+        view = _status(others)["view"]
         seconds = options.warm_up + options.duration + PAUSE_S + aftermath_s
         seconds += RECOVERY_S * is_overloaded
         crew.tell((workers, time.monotonic(), int(seconds / EXCHANGE_EVERY_S), options.seed))
@@ -98,7 +98,7 @@ def failure(options: Namespace, is_overloaded: bool = False) -> dict[str, float]
         answers = list(crew.hear().values())
         waits = [wait for some in answers[:hosts] for wait in some]
         item_waits = [wait for some in answers[hosts:] for wait in some]
-        status = _status(others[0])
+        status = _status(others)
         return {
             "live_hosts_expelled": len(ids - set(status["hosts"])),
             "median_wait_s": statistics.median(waits),
@@ -294,10 +294,11 @@ def _cores(nodes: list[LocalNode], meanwhile: Callable[[], None]) -> float:
     return (_cpu_seconds(nodes) - before) / (time.monotonic() - began)
 
 
-def _status(node: LocalNode) -> dict:
+def _status(nodes: list[LocalNode]) -> dict:
     """It asks every host, which takes seconds among thousands."""
+    seconds = TIMEOUT_S if len(nodes) > 100 else 5
     try:
-        return json.loads(internals._native.status(node.address, TIMEOUT_S))
+        return json.loads(internals._native.status(nodes[0].address, seconds))
     except moorings.Error as error:
         raise Failed(f"the cluster gave no status: {error}") from None
 

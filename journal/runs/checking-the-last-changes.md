@@ -58,7 +58,7 @@ So change 5 had hidden timeouts that no fault explains. Starvation is their like
 
 | rule | trial | result |
 | --- | --- | --- |
-| [A longer grace](../bugs/5891-a-stall-at-the-deadline-hid-the-cause.md) | 21 kinds of call, one of them awaited, wait for paused hosts. Then the same, with their own node paused half way. | A stall costs at most 1.01 s more. Without one, no call took the longer grace. Ctrl-C got through within 0.15 s, and a cancellation at once. The reference's bound has risen from 0.1 s to 1 s for this case. |
+| [A longer grace](../bugs/5891-a-stall-hides-the-cause.md) | 21 kinds of call, one of them awaited, wait for paused hosts. Then the same, with their own node paused half way. | A stall costs at most 1.01 s more. Without one, no call took the longer grace. Ctrl-C got through within 0.15 s, and a cancellation at once. The reference's bound has risen from 0.1 s to 1 s for this case. |
 | The same | We searched the Python tests for those that pause something, give a timeout and limit the time. | None of the 13 pauses a timed call's own node while that call waits. `test_no_call_hangs_past_its_timeout` and two new tests passed 18 times of 18 with delayed threads. |
 | Rank 0 alone tells of a writer's failure | 139 teams of five processes, with no timeouts. At one of 12 stages, from before the opening to the close, a rank is killed, paused, closed, raises or gives a wrong tile, or its node is killed, paused or expelled. In some, rank 0 is then killed or paused too, and in some the stream is full. | No rank hung, no step was mixed, and none that was confirmed was lost. Ranks now wait for a paused rank 0 to hear of another's failure, and the guide says so. |
 | Rank 0 asks about its ranks together | 1,100 ranks, so two batches. Rank 0 polls with `timeout=0`, also on a paused node. A rank fails, or has gone, in each batch. | Every rank got the right error within 2.3 s, and the team could open another writer. |

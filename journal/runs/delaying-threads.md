@@ -38,6 +38,7 @@ Each of its threads had its own allowance, and slept with the GIL held, so toget
 | --- | --- | --- |
 | `test_an_open_ticket_outlasts_a_node_that_is_expelled_in_its_load` | A node tells its workers of an expulsion one by one, and the scene took a neighbour's word for the loader's. With delays in the nodes alone, the load returned in 3 of 16 runs. Its ticket was then spent each time, as is promised. | It waits until the loader itself has heard. |
 | `test_groups_are_shuffled_in_a_job_with_no_memory_to_spare` | If its second put went round a backup that stalled, the first value's backup had a second in which to move to that very host. No later try could then succeed. A sleep between the puts showed the same. | It makes all three puts again if one lands elsewhere. |
+| `test_so_is_a_job_that_loses_a_host_with_its_arbiter`, and the users of three more searches for processes | `psutil.process_iter` remembers processes by id between calls, and ids come round again within a run. It took a node for an earlier process, and refused to kill it. Only an ordinary pass could show this, since the forking runner gave each test a new process. | `all_processes` clears that cache first. |
 | Four that give an election 3 s | A split vote, which needs no stall at all: [bug 5871](../bugs/5871-a-split-vote.md). | The system is fixed, and the tests are unchanged. |
 | `test_a_client_that_dies_as_it_submits_leaves_no_value` | By reading only: the client's loop might send the graph before it came to the sleep that was to hold it. This strict expected failure would then pass. | It waits until the loop is held. |
 

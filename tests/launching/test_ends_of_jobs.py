@@ -18,7 +18,7 @@ import pytest
 from launching.test_run import HOSTS, launched, python
 from launching.test_run import hosts as hosts
 from launching.test_slurm import UNSHARE
-from support import MOORINGS, ROOT, demand, eventually, leave_out
+from support import MOORINGS, ROOT, all_processes, demand, eventually, leave_out
 from support.checkpointed_jobs import at_terminal, saved_day
 from support.toolchain import PROGRAMS, need
 
@@ -82,7 +82,7 @@ def test_so_do_they_on_hosts_that_mpirun_has_reached(tmp_path, hosts):
     def everyone():
         """What mpirun starts on other hosts is no descendant of it."""
         folders = {str(base / host) for host in HOSTS}
-        found = psutil.process_iter(["environ"])
+        found = all_processes("environ")
         remote = [it for it in found if (it.info["environ"] or {}).get("TMPDIR") in folders]
         return [*remote, *family(launcher)]
 

@@ -21,7 +21,7 @@ import moorings
 from moorings._launch._cluster import known_to
 from moorings._launch._node_command import announce_death
 from moorings.run.supervisor import ANSWER_SECONDS, REFUSED_SECONDS
-from support import MB, MOORINGS, arbiter_of, demand, eventually, is_gone, leave_out
+from support import MB, MOORINGS, all_processes, arbiter_of, demand, eventually, is_gone, leave_out
 from support.faults import Saved, paused
 from support.network import isolated, shell
 from support.toolchain import MPI_SETTINGS, need
@@ -66,7 +66,7 @@ def descendants(process):
 
 def living(process):
     """The names of its descendants."""
-    found = psutil.process_iter(["name"])
+    found = all_processes("name")
     ours = descendants(process)
     return [it.info["name"] for it in found if it in ours]
 
@@ -193,7 +193,7 @@ def test_a_job_carries_on_after_all_of_it_was_suspended(hosts):
         launcher.stdout.readline()
         # What mpirun starts on other hosts is no descendant of it.
         folders = [str(hosts[-1].with_name(host)) for host in HOSTS]
-        everyone = psutil.process_iter(["environ"])
+        everyone = all_processes("environ")
         remote = [p for p in everyone if (p.info["environ"] or {}).get("TMPDIR") in folders]
         assert sum(process.name() == "moorings" for process in remote) == len(HOSTS)
         with paused(launcher.pid, *(process.pid for process in descendants(launcher) + remote)):

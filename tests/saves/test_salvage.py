@@ -22,6 +22,7 @@ from moorings_check import disk
 from support import (
     MB,
     MOORINGS,
+    all_processes,
     arbiter_of,
     await_empty,
     await_stats,
@@ -312,7 +313,7 @@ def second_job(where, folder, is_own_host=False):
     words = *options, memory, f"--checkpoint={folder}", *python(NEXT_DAY)
     with launched(*words) as job:
         assert job.stdout.readline() == "2\n", job.stderr.read()
-        everyone = psutil.process_iter(["cmdline", "environ"])
+        everyone = all_processes("cmdline", "environ")
         nodes = [it for it in everyone if {"node", memory} <= set(it.info["cmdline"] or ())]
         if sockets:
             remote = [it for it in nodes if it.info["environ"].get("TMPDIR", "").endswith(REMOTE)]

@@ -127,6 +127,12 @@ def arbiter(directory, *flags, listen="127.0.0.1:0", how=FOUND):
             process.kill()
 
 
+def all_processes(*facts):
+    """psutil would take a process for an earlier one that had its id, and refuse to signal it."""
+    psutil.process_iter.cache_clear()
+    return psutil.process_iter(facts)
+
+
 def _is_arbiter(process):
     try:
         return "--arbiter" in process.cmdline()

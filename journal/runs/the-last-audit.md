@@ -53,7 +53,7 @@ The two short runs of `make test` leave out *safe messages arrive*, since a busy
 
 ## The first run, on dfe92152
 
-It had the old judge, and one change to the load, which is the first below. Six of its 30 runs objected.
+It had the old judge, and one change to the load, which is the first below. It took 44 minutes, and six of its 30 runs objected.
 Three runs at once keep 11 of 12 cores busy, so nodes often waited for one. The tester also ran trials beside `frozen` and `pairs`, at a low priority that had no effect, since the kernel shares cores out by session.
 
 | run | objection | cause | what was done |
@@ -63,20 +63,21 @@ Three runs at once keep 11 of 12 cores busy, so nodes often waited for one. The 
 | `workers` | A `put` raised `NotSaved`. | The judge's: the container had a failed put's handle, and that is the documented answer. | Change 3 |
 | `spill-damage` | A `publish` raised `ValueLost`. | The judge's: both copies of a value inside it had been damaged, and fetches of it raised the same. | Change 4 |
 | `frozen` | Two plans timed out, 19 and 22 s after the last fault. | The load's: teammates were still working through earlier teams. The last came 0.1 s before one timeout, and after the other. | Change 5 |
-| `pairs` | Six errors, four waits of 5 to 7 s, and two messages of 3.2 and 3.4 s. | The errors were as in `frozen`. In the waits, some node spent 94 to 98% of its time waiting for a core, and puts took five times as long as before. | Nothing. Starvation is the likely cause, but is not proved. |
+| `pairs` | Six errors, four waits of 5 to 7 s, and two messages of 3.2 and 3.4 s. | The errors were plans behind a backlog, which for two of them no fault explains. In the waits, some node spent 94 to 98% of its time waiting for a core, and the median put took 0.4 s, and not the usual 0.02 to 0.08. | Nothing. Starvation is the likely cause, but is not proved. |
 
 ### Changes to the load and the judge
 
-No limit, timing or seed has changed. Each of these is for a second reader.
+No limit, timing or seed has changed. A second reader found the first four sound, and rewrote the fifth.
 
 1. **The load makes a team only as it begins that team's first call.** A worker that was leaving [used to make one and leave it unused](promises-after-lending.md#the-objection), which is refused on every rank.
 2. **A worker that is leaving keeps its last team until it closes.** It used to let go of the team seconds earlier, and the others rightly got `PeerGone` of a live worker. A trial of `lossy` showed this.
 3. **A `put`, `dumps` or `publish` with a failed put's handle must raise that put's error,** which needs its own cause. The judge used to allow such a call to succeed, and objected if it raised.
 4. **A `publish` may raise `ValueLost` exactly when a fetch of one of its values may.** The judge knew only of deaths there, and not of damage to every spilled copy. This allows an error that it used to refuse, but no store could give another answer.
-5. **A plan may wait for a teammate that was still in an earlier team 5 s before the call's end.** This replaces the rule that any fault in a chain of earlier teams explained it. So a teammate may now be late with no fault near, while its own waits are judged.
-   But once every rank has come, an earlier team's fault no longer explains anything.
+5. **A plan may wait for a teammate whose lateness goes back, team by team, to a fault,** if that one was still in an earlier team 5 s before the call's end.
+   The old rule followed only earlier teams that overlapped the call, and so missed a backlog that outlasted its fault. It also excused a wait after every rank had come, which this does not.
+   The tester's first form of it asked for no fault at all. The second reader found that too loose, and wrote this one.
 
-The new judge was given 17 of the first run's records. It objected only to `both-away`, to `slow`, and to the waits and messages of `pairs`.
+With these, the first run's `workers`, `spill-damage` and `frozen` hold. `both-away` and `slow` still object, and so does `pairs`, to its waits, its messages and two of its plans.
 
 ### Trials of the new runs
 
@@ -87,7 +88,8 @@ These ran beside the first run, at a low priority, on dfe92152. A first one of 2
 | `streams-voters`, `streams-saves`, `streams-lossy`, `streams-large` | 14,654 appends and 12,531 writes of ranks returned | 37 | held |
 | `giants` | 53,759, with seven values of 200 MB to 2 GB | 5 | held |
 | `bad-links` | 7,891 puts, 10,552 fetches and 76,320 messages | 21 | held |
-| `lossy` | 121,485 | 11 | **Seven objections.** Three led to change 2. Four were waits of 5 to 10 s, while some node waited for a core for 98% of the time. |
+| `lossy`, first | 121,485 | 11 | **Seven objections.** Three led to change 2. Four were waits of 5 to 10 s, while some node waited for a core for 98% of the time. |
+| `lossy`, after change 2, on free cores | 198,690 | 11 | held |
 
 ## Not tried
 

@@ -80,3 +80,14 @@ None was changed. Each has a limit in time, which such stalls rightly overrun.
 | Three more in `networks/test_shut_off_hosts.py`, `test_a_paused_leader_is_replaced_and_wakes_to_the_names_made_meanwhile`, `test_the_puts_of_a_loop_that_is_held_up_do_not_hold_up_another_workers`, `test_a_value_is_lost_only_once_both_keepers_are_known_to_be_dead` | 800 ms |
 
 The dearest tests had few turns: the one under a real Slurm, the audit's crowd, and three with tens of thousands of names.
+
+## The last passes
+
+Both were of the product at 58809d91, over the 719 cases that were left.
+
+| pass | result |
+| --- | --- |
+| An ordinary one, with 22 tests at once and no delays | One failed, for the process id above. There was no time to repeat this pass after the mend. |
+| Forked, with a quarter of the wake-ups delayed by up to 20 ms | None failed. |
+
+The nine cases of the mended scenes, and of the two tests that lose two voters of five, then passed ten times each with those delays.

@@ -217,7 +217,10 @@ Later passes left out Dask, MPI, the compilers and the tests that can't race, wh
 | 120 ms | 3% | 25% | 313, of Dask and security | 0 | 0 |
 | 80 ms, sparing the main thread | 6% | 35% | 216, four times each | 24 | 1 |
 | 60 ms, sparing the main thread | 20% | 45% | 1,768 | 1 | 1 |
+| 100 ms, sparing the main thread | 25% | 55% | 573 | 0 | 1 |
 | Rust: 20, 50, 160 and again 20 ms | 2 to 40% | 10 to 30% | 738 | 0 | 1 |
+
+At 4868b646, with no delays, 3,041 of the 3,042 fast cases passed. The other objected to a link to this section, which was not yet written, and passes now.
 
 ### What was found
 
@@ -239,7 +242,7 @@ Reading gave three more. `test_a_dead_nodes_pin_gives_the_right_bytes_or_an_erro
 
 | test | at | why |
 | --- | --- | --- |
-| `test_a_wait_for_a_name_outlasts_its_being_unknown_and_is_renewed_after_a_death` | 60 ms and 45%, once | Its last call needs a read of the log within 0.1 s. Only a longer timeout would mend it. |
+| `test_a_wait_for_a_name_outlasts_its_being_unknown_and_is_renewed_after_a_death` | 60 ms and 45%, and 100 ms and 55%, in one run of each | Its last call needs a read of the log within 0.1 s. Only a longer timeout would mend it. |
 | `test_messages_go_round_a_cut_and_every_host_names_it` | 150 ms, once | A message took 3.1 s, where 3 are allowed. |
 | Those with a relay in Python: tampering, strangers, and `TestABrokenPair` | 20 to 50 ms on a quarter or more of wake-ups | Handshakes through the relay time out, and each failure brings more. We put that down to its one thread that accepts, but did not prove it. All passed with rare long delays. |
 

@@ -67,7 +67,7 @@
 - [Checking the waits of calls, and shuffles](checking-calls.md). A second reader's trials of deadlines by progress and of shuffles, and why two tight seeds were slow.
 - [Hundreds of machines](hundreds-of-machines.md). 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
 - [Safe mail, checked by an outsider](safe-mail-checked.md). Four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.
-- [Two questions of scale](two-questions-of-scale.md). Bound ranks on 8 and 32 hosts beside plain sockets, and 10,240 ranks that write one stream and lose a host.
+- [Two questions of scale](two-questions-of-scale.md). Bound ranks scale as sockets do. 10,240 ranks lose a host and no step, but their readers wait 2 s.
 - [Where the time goes](where-the-time-goes.md). Each phase of an exchange beside its limit, on sixty machines and on one, and why the last are last.
 
 ## The protocol

@@ -71,7 +71,7 @@ The store's lost time was 0.76 to 1.21 times that of sockets in the runs on 8 ho
 
 Those shares mislead, since a rank spins as it waits, and computes by reading a clock in the kernel. By the ranks' own clocks, the store's mean step of 232 ms on 32 hosts is 50 ms of computing, about 50 in the typical host's exchange, and the rest waiting for other ranks.
 
-**Why the last were last: the tail of the links, and no one machine.** Half and 90% of the hosts end their exchanges as soon among 32 as among 8, and only the last is later. With the store, each of the 32 was last at some step, and none in over 12% of them.
+**Why the last were last: the tail of the links, and no one machine.** Half and 90% of the hosts end their exchanges as soon among 32 as among 8, and only the last is later. With the store, each of the 32 was last at some step, and none in over an eighth of them.
 Sockets have the same tail. We did not look inside the tunnels for its cause.
 
 **What this does not show.** The links cost over 100 ms a step here, which could hide pauses of a few ms that would add up on a fast network. The handoffs come nearest to those, and they added 16 ms on 8 hosts and 17 on 32.
@@ -121,10 +121,10 @@ One run with no fault had timers in rank 0's thread, which were not kept. Its me
 | --- | --- | --- | --- | --- | --- |
 | | 683 | 26 | 15 | 36 | 18 |
 
-**Nearly nine tenths is the wait for the slowest link.** One host was last in 15 of 25 steps, and its raw stream carried 48 MB/s. Another, which lost 22% of its time to its machine's host, was last in four.
+**Nearly nine tenths is the wait for the slowest link.** One host was last in 16 of 25 steps, and its raw stream carried 48 MB/s. Another, which lost 22% of its time to its machine's host, was last in four.
 Rank 0's own work on 10,240 ranks is under 0.1 s. We had guessed that it would be the bottleneck, and it is not.
 
-A step that is not in by the next second competes with that second's traffic. In the warm-up the body's put took up to 435 ms, and the ticket 167. That is probably why late steps come at 1.4 s or more, and few just after 1 s.
+A step that is not in by the next second competes with that second's traffic. In the warm-up the body's put took up to 435 ms, and the ticket 167. That is probably why most late steps come after 1.3 s, and few just after 1 s.
 The sockets show that these tunnels carry three times as much to many hosts as to one. Spreading a host's backups might therefore gain much here, and nothing on a network whose limit is a host's own port. It was not tried.
 
 ### What was fixed

@@ -174,7 +174,7 @@ class Judge:
         put = history.puts.get(call.value)
         if call.op == "fetch" and call.error in PUT_ERRORS and put and put.is_void:
             return self.repeats_error(call, put)
-        if "this value was sent, but its put failed" in (call.why or ""):
+        if call.error in PUT_ERRORS and "was sent, but its put failed" in (call.why or ""):
             return any(self.repeats_error(call, put) for put in self.failed_puts_in(call))
         match call.error:
             case "Expelled":

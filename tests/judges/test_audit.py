@@ -368,7 +368,8 @@ def test_a_message_may_be_lost_with_its_host_only_until_it_is_safe(death, call, 
 def test_a_run_may_be_refused_only_for_the_failed_put_that_it_names(step, named, is_sound):
     events = sound_record()
     events["transpose"].update(turn=0, step=2, error="StoreFull", digest=None)
-    refusal = {"worker": FAR, "step": step, "error": "Refused", "why": f"rank {named} reports: "}
+    why = f"rank {named} reports: this value was sent, but its put failed"
+    refusal = {"worker": FAR, "step": step, "error": "Refused", "why": why}
     events["refusal"] = Event(**events["transpose"] | refusal)
     events["full"] = Event(op="fault", kind="disk-full", hosts=[0], start=0, end=10)
     assert objections(events) == (set() if is_sound else {"errors have causes"})

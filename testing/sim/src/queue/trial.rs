@@ -38,13 +38,16 @@ pub fn run(seed: u64, flaw: Option<Flaw>) -> Result<Tally, Violation> {
 }
 
 impl Trial {
+    #[cfg_attr(not(debug_assertions), expect(unused_variables))]
     fn new(seed: u64, flaw: Option<Flaw>) -> Self {
         let mut rng = Rng::with_seed(!seed);
         let hosts = rng.usize(3..=7);
         let voters = [Voters::Arbiters(1), Voters::Arbiters(3), Voters::Hosts(5)][rng.usize(..3)];
         let cursors = vec!["sharing".into(), "counting".into()];
         let terms = Terms { keep: rng.u32(1..=6), cursors, ..Terms::default() };
-        let settings = Settings { flaw, ..Settings::default() };
+        let settings = Settings::default();
+        #[cfg(debug_assertions)]
+        let settings = Settings { flaw, ..settings };
         let queues = Queues::start(seed, hosts, voters, settings, &[terms]);
         Self { faults_end: queues.cluster.now, queues, rng, hosts, has_crashed: false }
     }

@@ -56,7 +56,7 @@ One run each on 32 virtual cores, mostly with `perf` sampling. Only the first th
 Followers then miss it for a second, all members look silent, and the redials keep the cores full. That is [the old overload](overload.md), and of the kind of [bug 155](../bugs/155-sixty-nodes-on-four-cores-congest.md).
 
 **The calm load already leaves few cores idle.** Among 1,024 it took 19 to 24, with the workers and about 7 withheld ones. The nodes alone took 4.3 among 512 in [an earlier run](many-hosts.md). So there is no room for a failure. The profile is flat: half is in the nodes' loops, and no function of ours has 2%.
-An earlier build lost a tenth of 1,024 with a worst wait of 0.18 s. Whether the code has since become dearer, or the withheld cores explain it, is **not known**. Run 8aeee3aa in turn with this build first.
+An earlier build lost a tenth of 1,024 with a worst wait of 0.18 s. [A comparison with 8aeee3aa](../runs/has-a-node-become-dearer.md) found a node no dearer, and both builds collapsing alike on too few cores. But the leader now has one thread where it had two, and the row's streams add work on every host.
 
 **A start grows with the cube of the hosts.** Each member copies and checks the whole view, twice, for every view. `Table::install`, `View::is_sound` and the copying lead the profile of 2,000.
 

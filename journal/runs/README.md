@@ -65,6 +65,7 @@
 - [Checking full stores](checking-full-stores.md). A huge put that short ones starved, and a verdict on each changed fault test.
 - [Checking lent pages](checking-lent-pages.md). A second reader's trials of lent pages, urgent output and decoding without Python, and why the test of a tree failed.
 - [Checking the waits of calls, and shuffles](checking-calls.md). A second reader's trials of deadlines by progress and of shuffles, and why two tight seeds were slow.
+- [Has a node become dearer?](has-a-node-become-dearer.md). A node costs what it did at 8aeee3aa, and both builds collapse alike on too few cores. Streams add work on every host.
 - [Hundreds of machines](hundreds-of-machines.md). 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
 - [Safe mail, checked by an outsider](safe-mail-checked.md). Four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.
 - [Two questions of scale](two-questions-of-scale.md). Bound ranks scale as sockets do. 10,240 ranks lose a host and no step, but their readers wait 2 s.

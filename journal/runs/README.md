@@ -24,7 +24,7 @@
 - [The changes in full](changes-in-full.md). Every fix and gain that the changelog listed up to commit dfe92152, before it was shortened.
 - [The first round's figures](first-round-figures.md). Every series up to 84e6679.
 - [The harsher mix, with in-sync keepers](harsher-mix.md). Finding its plan again, and its runs with in-sync keepers.
-- [The last audit](the-last-audit.md). Each promise with its judge, and the whole audit twice, now with streams, values of 2 GB and lost packets.
+- [The last audit](the-last-audit.md). Each promise with its judge, and the whole audit twice: one wrong error fixed, no loss, and two ways in which it can still object.
 - [The numbered bugs](bug-list.md). A page for each that reviews of the code have found, and what the fixes cost.
 - [The promises, after lent pages and shedding](promises-after-lending.md). Twelve runs under faults, with long values, full stores and lost leaders: no breach, and one objection that was the load's.
 - [The promises, after pushes and learned backups](promises-after-pushes.md). Ten runs under faults, with steady consumers and streams, and no breach.

@@ -1,6 +1,6 @@
 ---
 topic: Knowing that it works
-summary: "Each promise with its judge, and the whole audit twice, now with streams, values of 2 GB and lost packets."
+summary: "Each promise with its judge, and the whole audit twice: one wrong error fixed, no loss, and two ways in which it can still object."
 ---
 
 # The last audit
@@ -90,6 +90,73 @@ These ran beside the first run, at a low priority, on dfe92152. A first one of 2
 | `bad-links` | 7,891 puts, 10,552 fetches and 76,320 messages | 21 | held |
 | `lossy`, first | 121,485 | 11 | **Seven objections.** Three led to change 2. Four were waits of 5 to 10 s, while some node waited for a core for 98% of the time. |
 | `lossy`, after change 2, on free cores | 198,690 | 11 | held |
+
+## The second run, on the final code
+
+It ran on d8a024e0, with the new runs and the changed judge, and took 36 minutes. **It did not pass whole: 35 of its 37 runs held.** No value was lost, wrong, freed early or leaked.
+
+| run | objection | cause | what was done |
+| --- | --- | --- | --- |
+| `spill-full` | Two runs of a plan raised `Refused`. | The tester's mistake in change 3, whose branch also caught a team's refusal that quotes a failed put. The rank that it named had raised `StoreFull`, which the old judge allowed. | The second reader mended that line, and the same record then held. |
+| `voters-racks` | One held value was missing from a listing. | It was put 1.4 s after its rack had been cut off, and got its backup in that rack, since no other answered. Every listing inside the rack showed it, and it was fetched there 19 s later. The judge takes it that two keepers never share a rack. | **Nothing in the store or the judge, so it can object again.** The manual said that `--rack` keeps backups out of the owner's rack, and now has this limit. |
+
+The second is a real weakness, though a small one. Had that rack lost its power while it was cut off, a confirmed value would have gone, along with every worker that could have held it.
+The store could refuse such a put, but a cluster whose other racks had died would then take none. That choice was left for a time when it can be tested.
+
+`slow` held this time, with no change that bears on it, so its objection in the first run stands. So `make audit` has two known ways to fail, and has still not been seen to pass in one go.
+
+*Safe messages arrive* was applied to 142,855 messages whose sender's host was lost or silent within a minute. In `giants`, a value of 2 GB had both its first keepers cut off or killed, one after the other, and was then read whole.
+
+The recorder ran on the same build, with five hosts, five voters and `--expel-after 8`. Its checker caught all 12 errors that were planted in the first record.
+
+| seed | setting | faults | calls | objections |
+| --- | --- | --- | --- | --- |
+| 59111 | three faults at once | 43 | 180,657 | 0 |
+| 59112 | two at once, 0.3% of packets lost, values up to 20 MB | 37 | 299,924 | 0 |
+
+## Every run of `make audit`
+
+The first had 5.7 million calls, and the second 7.2 million under 447 faults. For the runs of `moorings check`, the calls are its puts, fetches, messages, lookups and loads. The faults are the second run's.
+
+| run | faults | calls in the first | objections | calls in the second | objections |
+| --- | --- | --- | --- | --- | --- |
+| `short` | 4 | 7,481 | 0 | 6,592 | 0 |
+| `workers` | 14 | 249,215 | **1** | 327,122 | 0 |
+| `apart` | 6 | 154,472 | 0 | 190,706 | 0 |
+| `both-die` | 4 | 149,365 | 0 | 178,523 | 0 |
+| `frozen` | 13 | 248,829 | **2** | 356,006 | 0 |
+| `both-away` | 5 | 164,278 | **2** | 257,071 | 0 |
+| `cuts` | 3 | 165,369 | 0 | 243,726 | 0 |
+| `pairs` | 3 | 162,584 | **12** | 296,183 | 0 |
+| `arbiters` | 6 | 249,843 | 0 | 394,789 | 0 |
+| `three-copies` | 13 | 142,175 | 0 | 235,843 | 0 |
+| `three-hosts` | 12 | 114,981 | 0 | 137,291 | 0 |
+| `suspended` | 4 | 108,257 | 0 | 131,209 | 0 |
+| `detours` | 5 | 243,878 | 0 | 289,772 | 0 |
+| `spill-deaths` | 13 | 214,816 | 0 | 217,177 | 0 |
+| `spill-full` | 3 | 210,627 | 0 | 215,359 | **2** |
+| `spill-damage` | 12 | 297,699 | **1** | 280,136 | 0 |
+| `slow` | 2 | 245,824 | **2** | 244,373 | 0 |
+| `storm` | 44 | 288,653 | 0 | 300,269 | 0 |
+| `deadly-storm` | 60 | 404,570 | 0 | 428,322 | 0 |
+| `storm-of-three` | 53 | 366,514 | 0 | 369,131 | 0 |
+| `giants` | 5 |  |  | 54,182 | 0 |
+| `lossy` | 11 |  |  | 187,199 | 0 |
+| `arbiter-restarts` | 14 | 208,468 | 0 | 203,563 | 0 |
+| `voters-restarts` | 14 | 199,644 | 0 | 215,732 | 0 |
+| `arbiter-racks` | 7 | 113,673 | 0 | 114,418 | 0 |
+| `voters-racks` | 7 | 103,493 | 0 | 103,804 | **1** |
+| `voters-lost` | 8 | 77,666 | 0 | 76,604 | 0 |
+| `elections` | 12 | 126,694 | 0 | 130,994 | 0 |
+| `leaders-killed` | 9 | 156,330 | 0 | 157,720 | 0 |
+| `leaders-away` | 5 | 204,699 | 0 | 210,059 | 0 |
+| `arbiter-away` | 5 | 148,174 | 0 | 142,232 | 0 |
+| `fused` | 13 | 137,643 | 0 | 145,574 | 0 |
+| `bad-links` | 21 |  |  | 110,913 | 0 |
+| `streams-voters` | 14 |  |  | 108,382 | 0 |
+| `streams-saves` | 10 |  |  | 51,850 | 0 |
+| `streams-lossy` | 9 |  |  | 34,245 | 0 |
+| `streams-large` | 4 |  |  | 3,620 | 0 |
 
 ## Not tried
 

@@ -13,6 +13,7 @@
 - [Checking the overdrafts and the moves](checking-overdrafts-and-moves.md). Four bugs, and the judge of room.
 - [Delaying threads](delaying-threads.md). The slow tests and the expected failures, with single threads delayed at random.
 - [Earlier figures](earlier-figures.md). Release 0.2.0, and the builds between it and those series.
+- [Figures before the final runs](figures-before-the-final-runs.md). The page on performance as it stood at dfe92152, with figures of six different builds.
 - [Figures with direct messages](figures-with-direct-messages.md). Every run of four series, in which the p99 at full load gained nothing.
 - [Garbage at a real node's doors](garbage.md). Attacking real nodes while honest workers carry on.
 - [Nine seeds that failed, and three joins that go unread](unread-joins.md). One id for two nodes, and three joins that the simulator's judge misread.
@@ -68,6 +69,7 @@
 - [Has a node become dearer?](has-a-node-become-dearer.md). A node costs what it did at 8aeee3aa, and both builds collapse alike on too few cores. Streams add work on every host.
 - [Hundreds of machines](hundreds-of-machines.md). 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
 - [Safe mail, checked by an outsider](safe-mail-checked.md). Four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.
+- [The final figures](final-figures.md). Every run of 58809d91 beside three older builds and its peers, and ten minutes at full load, whose memory was not flat.
 - [Two questions of scale](two-questions-of-scale.md). Bound ranks scale as sockets do. 10,240 ranks lose a host and no step, but their readers wait 2 s.
 - [Where the time goes](where-the-time-goes.md). Each phase of an exchange beside its limit, on sixty machines and on one, and why the last are last.
 

@@ -1,0 +1,135 @@
+---
+topic: The exchange, and scale
+summary: "Every run of 58809d91 beside three older builds and its peers, and ten minutes at full load, whose memory was not flat."
+---
+
+# The final figures
+
+These are all the runs behind [the page on performance](../../docs/reference/performance.md). They are of 58809d91, built by `make build`, on a fresh virtual machine with 32 AMD EPYC cores.
+The order of the runs was fixed beforehand, and none was repeated or left out. One run of 2 s warmed the machine first.
+
+*Stolen* is the time for which the machine's host kept its cores waiting, over the whole command, and then as a share of the timed part. We had settled beforehand that a run with over 100 s is discounted. Those are in brackets.
+
+**The benchmark could no longer drive any older build.** Two of its new loads named the types of streams in their annotations, so importing it failed. That was mended before these runs. The test of `any_build.py` uses today's library, and so could not notice.
+
+## Four builds in turn
+
+This is `bench/any_build.py counts`, in the order run. Waits are the p50, p99 and maximum in ms. No run had an error, and all passed the memory gate.
+
+| 60 nodes, 15 s | handoffs a second | direct | through three relays | plain sockets beside it | cores: nodes, workers, all | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 58809d91 | 199,635 | 18.3, 42.4, 50.1 | 34.2, 77.5, 91.7 | 7.5, 22.8, 44.6 | 13.1, 16.0, 30.1 | 17 s, 3.0% |
+| f7ed91f | 199,848 | 14.6, 37.7, 64.8 | 21.0, 64.5, 93.6 | 3.4, 7.9, 9.6 | 13.9, 14.7, 28.9 | 1 s, 0.1% |
+| 8aeee3aa | **190,865** | 40.2, 187, 13,203 | 53.2, 187, 239 | 15.8, 47.4, 59.4 | 12.8, 18.0, 31.7 | 0 |
+| 1f32ede | 200,014 | 9.1, 17.3, 28.9 | 11.3, 22.3, 41.8 | 2.6, 5.4, 12.5 | 13.1, 15.1, 28.2 | 0 |
+| f7ed91f | 199,734 | 14.2, 41.9, 56.3 | 20.0, 52.8, 83.3 | 3.6, 8.9, 17.5 | 14.0, 14.7, 29.2 | 8 s, 1.3% |
+| 58809d91 | 200,058 | 10.6, 21.0, 32.0 | 18.6, 37.7, 57.2 | 3.9, 11.0, 26.4 | 13.1, 15.1, 28.6 | 4 s, 0.2% |
+| 1f32ede | 199,877 | 9.7, 21.5, 30.5 | 12.7, 28.5, 44.7 | 2.7, 6.7, 9.6 | 12.8, 14.6, 27.4 | 0 s, 0.1% |
+| 8aeee3aa | **192,435** | 34.2, 146, 297 | 44.0, 185, 2,768 | 14.8, 47.1, 73.2 | 12.7, 17.8, 31.4 | 0 |
+| 8aeee3aa | **186,280** | 82.3, 277, 8,378 | 107, 311, 5,038 | 31.5, 84.6, 115 | 12.9, 17.5, 31.1 | 17 s, 1.5% |
+| 1f32ede | 199,914 | 11.7, 32.9, 44.4 | 15.8, 42.7, 54.5 | 3.0, 7.9, 10.9 | 12.3, 13.8, 26.8 | 38 s, 3.8% |
+| 58809d91 | 199,852 | 9.7, 20.3, 38.5 | 17.3, 45.9, 54.9 | 3.3, 9.9, 16.2 | 13.3, 15.0, 28.2 | 5 s, 0.4% |
+| f7ed91f | 199,840 | 13.2, 38.5, 62.3 | 19.1, 55.1, 67.1 | 2.9, 9.5, 20.4 | 13.9, 14.0, 28.4 | 13 s, 1.7% |
+
+The median p99 is 21.0 ms. That is **0.55** of f7ed91f's, 0.11 of 8aeee3aa's, and **0.98 of the first version's.** Each build's worst run tends to be the one that lost most time, and in the first turn ours was slower than f7ed91f.
+Through three relays the first version is the quicker, with a p99 of 28.5 ms against 45.9. So on this load, all the work on speed since then has won back what later builds had lost, and no more.
+
+| 58809d91, in those three runs | |
+| --- | --- |
+| bookkeeping for a handoff: messages; bytes | 0.083, 0.084, 0.084; 14.8, 14.8, 14.7 |
+| a node's bytes for a handle | 116.3, 118.1, 117.7 |
+| last drop to free, ms: p50; p99 | 308, 299, 288; 749, 821, 760 |
+| any handoff, ms: p50; p99; maximum | 3.6, 2.1, 1.8; 24.6, 15.6, 14.1; 76, 85, 74 |
+
+| 4 nodes, 10 s | handoffs a second | direct | through three relays | plain sockets beside it | cores: nodes, workers, all | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 58809d91 | 199,854 | 5.2, 9.3, 16.3 | 8.9, 15.2, 33.3 | 2.4, 5.3, 7.0 | 6.4, 17.4, 23.6 | 2 s, 0.6% |
+| f7ed91f | 199,749 | 4.3, 6.6, 15.5 | 6.2, 10.1, 27.3 | 2.2, 4.1, 16.2 | 6.7, 15.7, 22.3 | 1 s, 0.1% |
+| 8aeee3aa | 199,726 | 10.9, 39.3, 50.3 | 12.4, 36.5, 83.4 | 4.6, 12.1, 15.0 | 4.7, 24.7, 29.9 | 2 s, 0.3% |
+| f7ed91f | 200,146 | 4.1, 8.6, 23.2 | 5.9, 12.0, 23.7 | 2.1, 3.4, 5.0 | 6.6, 15.3, 21.8 | 3 s, 0.2% |
+| (58809d91) | 199,975 | 12.8, 31.4, 57.9 | 22.8, 50.5, 58.8 | 3.3, 18.0, 40.8 | 5.7, 16.1, 25.0 | **110 s, 16.8%** |
+| 8aeee3aa | 200,040 | 13.6, 38.7, 52.8 | 15.4, 46.9, 60.0 | 3.9, 18.5, 27.2 | 4.3, 23.8, 29.4 | 49 s, 3.8% |
+| 8aeee3aa | 199,977 | 7.7, 24.2, 26.3 | 9.2, 28.3, 40.1 | 3.0, 9.7, 11.0 | 4.4, 23.8, 28.5 | 1 s, 0.1% |
+| 58809d91 | 199,899 | 5.0, 8.8, 17.9 | 8.8, 14.1, 23.8 | 2.4, 3.8, 4.5 | 6.4, 16.7, 23.0 | 2 s, 0.5% |
+| f7ed91f | 200,047 | 5.3, 13.3, 30.2 | 8.6, 21.5, 29.9 | 2.3, 4.0, 5.0 | 6.6, 15.7, 22.2 | 14 s, 2.3% |
+
+Our p99 is **1.05** of f7ed91f's, or 1.08 with the discounted run. 1f32ede was not run on 4 nodes.
+
+## Ten minutes
+
+This is one run of `counts --duration 600 --sample-every 50`, from which 13 s were stolen. It made 200,043 handoffs, 460 puts and 930 fetches a second, of which 528 were remote. Nothing failed, and the memory was back in 9.0 s.
+A handoff took 0.084 bookkeeping messages and 15.1 bytes. From last drop to free, the p99 was 812 ms and the maximum 1,295.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 of direct and relayed exchanges together, ms | **1,625** | 31.1 | 26.8 | 24.0 | 22.0 | 21.1 | 20.8 | 20.9 | 19.8 | 19.5 |
+
+| s | 0 | 50 | 100 | 150 | 200 | 250 | 300 | 350 | 400 | 450 | 500 | 550 | 600 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the nodes' private MB | 685 | 620 | 624 | 628 | 629 | 629 | 632 | 634 | 636 | 638 | 641 | 644 | 648 |
+| their stores, MB | 10,570 | 12,031 | 12,285 | 12,628 | 12,457 | 12,537 | 12,596 | 12,714 | 12,547 | 12,387 | 12,462 | 12,756 | 12,529 |
+| thousands of handles | 2,927 | 2,990 | 2,990 | 2,991 | 2,990 | 2,989 | 2,990 | 2,990 | 2,990 | 2,990 | 2,990 | 2,989 | 2,990 |
+
+**The rate holds, and the stores are flat. The nodes' own memory is not.** It rose by 4.5% in 550 s with the same number of handles, and no more slowly at the end. That is 3 MB a minute in all, or about a quarter of a byte for each handoff, or 100 bytes for each put.
+A handle then took **156 bytes,** where the short runs gave 118 and the limit is 128. It was already about 146 at 50 s, which may be what the backlog at the start left behind. One run can't tell a leak from a heap that fragments.
+[An early build](first-round-figures.md) was flat to within 1% over an hour. The next step is an hour's run with a profile of the heap.
+
+**The run began behind.** At the start of the timed part the workers held 2.57 million handles and not 3, and the nodes had their most memory. A handoff was up to 4.4 s late, and 118 exchanges started over 250 ms late.
+Plain sockets beside the load, which share nothing with the store but the machine, had a wait of 960 ms. Our guess is the benchmark: each worker sorts its agenda for the whole ten minutes just as the warm-up of 3 s begins. We did not test that, and the waits count.
+
+### Where the time goes
+
+The limit is what an idle pair of plain processes took for one copy, two transfers and the check: 1.2 ms, with a p99 of 2.1. Half of it is given here to each transfer.
+
+| one direct exchange of 24,000, ms | limit | typical | p90 | p99 | the last | mean of the quickest 90% | of the slowest 10% | of the slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the producer starts | 0 | 0.36 | 0.85 | 2.0 | 3,220 | 0.42 | 24.3 | 236 |
+| `put` | about 0.6 | 4.02 | 6.79 | 15.2 | 997 | 4.04 | 16.0 | 85 |
+| the handle travels | under 0.1 | 1.28 | 3.01 | 6.4 | 1,275 | 1.43 | 9.7 | 71 |
+| `fetch` and the check | about 0.6 | 1.03 and 0.26 | 2.21 and 0.77 | 5.0 and 2.2 | 284 and 18 | 1.08 and 0.37 | 3.3 and 0.6 | 17 and 0.8 |
+| **all** | **1.2** | **7.46** | **11.7** | **22.8** | **3,234** | **7.34** | **54.0** | **410** |
+| plain sockets beside the load | | 2.7 | | 8.8 | 960 | | | |
+| through three relays | 1.4 | 12.5 | | 34.7 | 2,682 | | | |
+| any handoff | | 1.3 | | 14.4 | 1,726 | | | |
+
+| share of all cores' time | programs | kernel | interrupts | disk | stolen | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| the whole run | 55.8% | 29.9% | 6.9% | 0 | 0.0% | 7.4% |
+
+The nodes took 14.0 cores and the workers 15.0. On average 30 of the 60 loops and 43 workers were waiting for a core. The typical exchange is six times its limit, and 2.8 times what sockets took under the same load. The put is 55% of it.
+**The last were last because of the stall at the start:** over half of the slowest 1%'s time passed before their producers began. No host stands out. That of the busiest owner was an end of 6% of the slowest tenth, where 3% is its share.
+What stands in the way of the rest is [the queue for a core](where-the-time-goes.md#one-machine-with-urgent-output), as before.
+
+## Faults at full load
+
+These are `counts --fault kill --duration 9` and `--fault pause --duration 15`, struck at 3 s, on 60 nodes. Every exchange among the other hosts ended, and every run passed the memory gate.
+
+| fault | worst wait, ms | direct: p50, p99, maximum | handoffs a second | errors | stolen |
+| --- | --- | --- | --- | --- | --- |
+| one killed | 48 | 8.0, 17.0, 27.9 | 190,168 | 984 `PeerGone` | 0 |
+| one paused | 111 | 7.8, 16.7, 111 | 195,125 | none | 0 |
+| six killed | 126 | 7.2, 69.6, 113 | 160,021 | 1,808 `PeerGone` | 0 |
+| one killed | 51 | 9.7, 21.7, 31.2 | 190,044 | 984 `PeerGone` | 2 s |
+| (one paused) | **8,595** | 176, 545, 8,595 | 183,742 | none | **361 s, 34.7%** |
+| six killed | 200 | 12.6, 60.2, 189 | 159,648 | 1,808 `PeerGone` | 14 s, 0.1% |
+| (one killed) | **319** | 24.5, 70.5, 143 | 189,615 | 984 `PeerGone` | **138 s, 7.0%** |
+| one paused | 174 | 12.8, 33.3, 57.8 | 193,504 | none | 32 s, 1.0% |
+| six killed | 241 | 13.0, 120, 162 | 158,434 | 1,808 `PeerGone` | 25 s, 1.6% |
+
+The target of 0.3 s is met with or without the two discounted runs, both of which missed it. With them the medians are 51 and 174 ms. The rate falls because the struck hosts' puts stop, and so do the handles that were sent to them.
+
+**The errors.** One host has 16 of the 1,000 workers, which leaves 984, and six have 96, which leaves 904. So each worker that lasted counted exactly one `PeerGone`, or two. That fits the `flush` at the end of a run, which reports that a receiver has gone and is then repeated.
+The benchmark counts errors by their kind only. No put or fetch raised a `Timeout`, `Unavailable` or `ValueLost`.
+
+## 1,024 nodes
+
+This is one run each of `scale --nodes 1024 --row failure --duration 5`, by each build's own benchmark. **The loads differ:** only ours has 32 streams beside the exchanges, and [those add much to every node's CPU](../decisions/threads-of-a-node.md).
+
+| | median wait, s | worst | worst of a stream | the nodes' cores: before, and from the fault on | views | errors, live hosts expelled | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| (8aeee3aa) | 9.9 | 83 | | 9.9, 26.4 | 166 | none | **443 s** |
+| 58809d91 | 0.45 | 18.8 | 45.9 | 11.8, 25.9 | 90 | none | 67 s |
+
+Both miss the second by far. The older build's run is discounted, so it does not show that the collapse is old, though it points that way.
+
+**A fault showed as our nodes were stopped.** The supervisor of a `LocalCluster` polls every node in its handler of `SIGCHLD`, and so many ended at once that the handler entered itself until it raised `RecursionError`. The figures had been taken by then, and the command exited with 0.

@@ -123,7 +123,7 @@ The benchmark counts errors by their kind only. No put or fetch raised a `Timeou
 
 ## 1,024 nodes
 
-This is one run each of `scale --nodes 1024 --row failure --duration 5`, by each build's own benchmark. **The loads differ:** only ours has 32 streams beside the exchanges, and [those add much to every node's CPU](../decisions/threads-of-a-node.md).
+This is one run each of `scale --nodes 1024 --row failure --duration 5`, by each build's own benchmark. **The loads differ:** only ours has 32 streams beside the exchanges, and [those add much to every node's CPU](has-a-node-become-dearer.md).
 
 | | median wait, s | worst | worst of a stream | the nodes' cores: before, and from the fault on | views | errors, live hosts expelled | stolen |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -93,3 +93,20 @@ So the allocator saves 15%, and the build 5% more, for two minutes of one core. 
 
 Two whole runs then took 12.6 and 12.2 minutes for the first stage, and about 31 and 30 in all. Other work shared the cores in both, so they do not show what this gained. The target of 25 minutes is missed.
 The second stage takes 9 minutes and the last 9, of which two tests of `moorings check` take 200 s. To even the second stage's lanes would gain a minute, and would run more tests with time limits at once, so we left it.
+
+## Why it stays over 25 minutes
+
+Three whole runs in a row, on another machine, each failed one test by chance. So we stopped trading quiet for time.
+
+| what we looked at | finding | result |
+| --- | --- | --- |
+| The model's searches, under `perf` | The profile is flat. The table of visited states has a sixth, and nothing else a tenth. | Unchanged. |
+| Four checks of flaws that seemed to take 200 to 430 s | They take a few hundred to ten thousand steps. The rest was a wait for the shared pool of threads, and cost no CPU. | A wrong guess. |
+| One part's large checks, which ran in turn | Those of `joins_and_drains` took 320 and 154 s, and ended the first stage with most cores idle. | They run side by side. |
+| mimalloc in the simulator | 21.3 and 22.8 s of CPU for 150 seeds, against 17.1 and 23.0 without it. | Not kept. |
+| The two tests of `moorings check` that take 200 s | They already overlap the checker's other runs, which take longer. The earlier sections were wrong to count them. | Nothing to gain. |
+| The lane of slow tests | It ended three minutes before the other. | It runs 20 at once and not 32, which costs no time. |
+| [Five tests that a busy machine can fail](../runs/delaying-threads.md) | They now run alone. | About 90 s longer. |
+
+The tests with time limits and the heavy ones take about 20 minutes between them, and the builds five more. So 25 is within reach only if all the model checks and seeds run beside those, at idle priority.
+We did not try that. It would fill every core throughout, and the tests that fail by chance are those that a busy machine fails.

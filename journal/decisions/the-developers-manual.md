@@ -52,3 +52,16 @@ scripted races run in 2 s, but took 100 s to compile.
 - The six rules' tests were first chosen by their names. Running the scripts with each `Flaw` showed
   that one guess was wrong: `an_onward_handoff_is_not_lost` passes with `CoverOnArrival`, so it is
   no test of rule 3. The page now names, for each rule, a script that fails without it.
+
+## A newcomer's trial
+
+A model that had not seen the project was given only the README, and four busy cores. It reached the deciding files of a put, a handoff and a stream's step in two pages, and confirmed all eleven in the source.
+`make test-tour` ran their main tests in 57 s, and the three whole folders took 72, 55 and 48 s. The build before that is not counted.
+
+It wrote a stream with two readers from the guide at the first try. Its Fortran did not compile, since the reference did not say which modules to use.
+The page of the six rules said that an empty list frees a value, which leaves out tickets. It also left out values with no owner and deputies, and used "view" unexplained. Those and seven lesser points are mended.
+
+## Installed outside the checkout
+
+The wheel of a7a39387, and `pip install git+...` of 0cdef14b, each went into an empty environment. A copy of `examples/output` was built against each with `moorings flags --prefix`.
+Both survived the kills and the stop, and matched the serial run bit for bit, over 52 and 48 days.

@@ -101,7 +101,7 @@ Three whole runs in a row, on another machine, each failed one test by chance. S
 | what we looked at | finding | result |
 | --- | --- | --- |
 | The model's searches, under `perf` | The profile is flat. The table of visited states has a sixth, and nothing else a tenth. | Unchanged. |
-| Four checks of flaws that seemed to take 200 to 430 s | They take a few hundred to ten thousand steps. The rest was a wait for the shared pool of threads, and cost no CPU. | A wrong guess. |
+| Four checks of flaws that seemed to take 200 to 430 s | They take only a hundred to ten thousand steps. By reading, the rest is a wait for the shared pool of threads. | A wrong guess. |
 | One part's large checks, which ran in turn | Those of `joins_and_drains` took 320 and 154 s, and ended the first stage with most cores idle. | They run side by side. |
 | mimalloc in the simulator | 21.3 and 22.8 s of CPU for 150 seeds, against 17.1 and 23.0 without it. | Not kept. |
 | The two tests of `moorings check` that take 200 s | They already overlap the checker's other runs, which take longer. The earlier sections were wrong to count them. | Nothing to gain. |

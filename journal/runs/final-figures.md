@@ -5,8 +5,8 @@ summary: "Every run of 58809d91 beside three older builds and its peers, and ten
 
 # The final figures
 
-These are all the runs behind [the page on performance](../../docs/reference/performance.md). They are of 58809d91, built by `make build`, on a fresh virtual machine with 32 AMD EPYC cores.
-The order of the runs was fixed beforehand, and none was repeated or left out. One run of 2 s warmed the machine first.
+These are all the runs behind [the page on performance](../../docs/reference/performance.md). They are of 58809d91, built by `make build`, on two fresh virtual machines with 32 AMD EPYC cores. The second had the runs from [the other loads](#the-other-loads) on. The product's code did not change afterwards.
+The order of the runs was fixed beforehand, and none was repeated or left out. One run of 2 s warmed each machine first.
 
 *Stolen* is the time for which the machine's host kept its cores waiting, over the whole command, and then as a share of the timed part. We had settled beforehand that a run with over 100 s is discounted. Those are in brackets.
 
@@ -133,3 +133,82 @@ This is one run each of `scale --nodes 1024 --row failure --duration 5`, by each
 Both miss the second by far. The older build's run is discounted, so it does not show that the collapse is old, though it points that way.
 
 **A fault showed as our nodes were stopped.** The supervisor of a `LocalCluster` polls every node in its handler of `SIGCHLD`, and so many ended at once that the handler entered itself until it raised `RecursionError`. The figures had been taken by then, and the command exited with 0.
+
+## The other loads
+
+These ran in three rounds. No run had an error or missed its gate. At most 3 s were stolen from any, but for 17 s from the second `bound`.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| `bound`, ms: the store's p50, p99, maximum | 4.93, 9.70, 13.7 | 5.33, 10.18, 16.8 | 5.02, 10.05, 14.3 |
+| those of sockets | 4.18, 6.81, 10.5 | 4.62, 9.58, 21.9 | 4.23, 7.15, 10.1 |
+| p99 over theirs | 1.42 | 1.06 | 1.40 |
+| ms lost: no exchange, sockets, the store, with handoffs | 4.07, 9.17, 12.71, 20.09 | 16.36, 37.96, 17.15, 27.13 | 5.15, 11.42, 14.02, 16.84 |
+| the store's over the sockets' | 1.39 | 0.45 | 1.23 |
+| the same, beyond what no exchange loses | 1.69 | 0.04 | 1.41 |
+| ms that the handoffs add | 7.38 | 9.98 | 2.82 |
+| `burst`, ms: p50, p99, maximum | 103, 143, 148 | 112, 144, 149 | 106, 129, 131 |
+| p99 of two transfers on sockets, and of one | 71.3, 41.3 | 70.6, 41.8 | 71.2, 41.1 |
+| p99 over two transfers' | 2.01 | 2.04 | 1.81 |
+| p99 of the steps in which the stores grew | 254 | 268 | 246 |
+| `burst --fault kill`, ms: p50, p99, maximum | 107, 191, 193 | 102, 202, 205 | 98, 189, 191 |
+| `full`: CPU seconds a GiB | 3.64 | 2.79 | 2.77 |
+| its 1 MB p99, and the longest, ms | 23, 75 | 12, 24 | 11, 56 |
+| its mean fill | 67% | 70% | 71% |
+| `queue`: items a second | 5,700 | 6,113 | 5,937 |
+| `puts`: a second | 59,923 | 70,817 | 60,277 |
+| `handoffs`: a second | 349,328 | 378,110 | 356,734 |
+
+**`bound`'s lost time looks met by the benchmark's own ratio,** whose median is 1.23 for a target of 1.25. But in the second run the stolen time seems to have fallen on the turns of the sockets and of no exchange. The two quiet runs give 1.31 between them, and the ratio that earlier pages used gives 1.41. So it is marked as missed.
+
+The targets for the handoffs' cost and for a GiB are half of 8aeee3aa's 4.6 ms and 3.8 s, which were taken on other machines. That build was not run on these loads here. An earlier page went by half of 9 ms and of 4.4 s, and those are missed too.
+
+These ran once each:
+
+| run | result |
+| --- | --- |
+| `burst --period 11`: each step's p99 | 259 ms for the cluster's first, and then 228, 220 and 331. Their median is 1.6 times a warm run's p99, which was not taken in turn with it. |
+| `queue_beside_counts.py`, with 39 s stolen | `counts` made 199,439 handoffs a second with no error, and the queue passed 316 items. |
+| `recovery.py two-deaths` | None of 1,536 values was lost. The two hosts had shared 170. |
+| `scale --row idle`, 60 and 512 hosts | They started in 0.36 and 4.6 s. A node had 0.33 and 0.34% of a core, 243 and 49 sockets, 15.7 and 12.4 threads, and 3.6 and 5.1 MB. |
+| `scale --row failure`, 512 hosts, with streams | The median wait was 4 ms and the worst 54, or 50 for a stream. The nodes took 5.0 cores before the fault, and 4.3 from then on. There were 11 views, no error and no wrong expulsion. |
+| `local_fetch.py` | 42 µs just under 256 KiB, 33 at it, 23 at 1 MB, 21 and 22 around 4 MB, 36 and 19 around 64 MB, and 29 at 2 GB. |
+
+## Beside the peers
+
+This is `compare/ratios.py`, in a network namespace with Reno. Each figure is one run's median wait in ms.
+
+| | 4 KB | 1 MB | 16 MB | 256 MB |
+| --- | --- | --- | --- | --- |
+| one socket | 0.072, 0.069, 0.085 | 0.770, 0.484, 0.518 | 5.02, 4.62, 3.76 | 52.1, 59.5, 65.8 |
+| Moorings | 0.458, 0.457, 0.442 | 1.194, 1.059, 0.988 | 6.54, 6.14, 5.74 | 48.4, 43.7, 43.4 |
+| sending the future of a put with `to=` | 0.401, 0.382, 0.390 | | | |
+| and with `--poll` | 0.147, 0.129, 0.091 | | | |
+| Ray | | 6.29, 5.76, 6.05 | 20.7, 19.4, 19.9 | 166, 186, 193 |
+| MPI | | 0.497, 0.325, 0.325 | 4.14, 4.15, 3.98 | 82.8, 81.4, 66.7 |
+| SST | | 1.246, 1.252, 1.023 | 15.1, 12.5, 12.6 | 331, 342, 321 |
+
+At 16 MB we take 0.49 of SST's time, so that target of a half is only just met. `--poll` still pays at 4 KB.
+
+**The run at 2 GB gave no figure.** One system's process wrote bytes that are not UTF-8 to its standard error, and `launch.py` raised as it decoded them. The output that was kept does not say which system it was, or what it wrote.
+
+This is `compare/streams.py`. Each cell has the p50 of a write in ms, its p99, a plain copy's p50, and GB a second. The command was ended after 500 s, before the third runs of Fortran and SST.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| 3 fields: Python | 7.69, 17.8, 8.06, 10.04 | 6.85, 18.3, 7.40, 9.85 | 6.89, 17.8, 8.15, 9.38 |
+| asyncio | 5.64, 18.9, 7.32, 9.66 | 6.34, 17.8, 8.18, 8.84 | 5.98, 16.6, 7.59, 9.60 |
+| C | 5.97, 16.8, 6.59, 9.36 | 6.76, 17.1, 7.30, 8.33 | 6.49, 14.4, 7.70, 9.18 |
+| Fortran | 6.15, 18.6, 7.45, 9.61 | 6.78, 15.8, 6.65, 8.56 | |
+| SST | 14.09, 17.3, 6.37, 2.51 | 13.84, 20.9, 6.28, 2.60 | |
+| 40 fields: Python | 7.37, 16.5, 7.45, 10.11 | 7.04, 19.2, 7.27, 9.22 | 8.09, 18.2, 7.74, 8.97 |
+| asyncio | 6.43, 20.2, 8.00, 11.56 | 6.79, 18.9, 8.36, 10.62 | 6.68, 18.9, 8.27, 10.74 |
+| C | 7.65, 16.1, 6.78, 10.25 | 7.79, 18.2, 7.34, 9.65 | 8.68, 19.3, 6.96, 10.28 |
+| Fortran | 7.92, 17.0, 6.56, 11.42 | 8.59, 18.3, 7.05, 11.01 | |
+| SST | 21.24, 43.3, 4.88, 2.47 | 25.17, 40.1, 6.19, 2.36 | |
+
+With 3 fields, our p99 is about the same as SST's.
+
+## Planned, and not run
+
+Time ran out before `ensemble`, the other rows of `scale`, `fan_in.py` and `transpose.py`. [The page that this series replaced](figures-before-the-final-runs.md) has older figures for them.

@@ -27,7 +27,7 @@ def last_line_of(command: list, work: dict) -> dict:
     paths = os.pathsep.join(map(str, [HERE, ROOT / "bench/workloads/moorings_bench"]))
     environment = os.environ | {"PYTHONPATH": paths, "OPENBLAS_NUM_THREADS": "1"}
     words = [*command, json.dumps(work)]
-    done = subprocess.run(words, env=environment, capture_output=True, text=True, check=False)
+    done = subprocess.run(words, env=environment, capture_output=True, errors="replace")
     if done.returncode:
         sys.exit(f"{command[-1].name} failed on {work}:\n{done.stderr[-4000:]}")
     return json.loads(done.stdout.splitlines()[-1])

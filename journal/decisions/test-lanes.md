@@ -110,3 +110,5 @@ Three whole runs in a row, on another machine, each failed one test by chance. S
 
 The tests with time limits and the heavy ones take about 20 minutes between them, and the builds five more. So 25 is within reach only if all the model checks and seeds run beside those, at idle priority.
 We did not try that. It would fill every core throughout, and the tests that fail by chance are those that a busy machine fails.
+
+A whole run of 6fe9cd29, on a quiet machine and from a fresh clone, then took 28.9 minutes: 9.9 for the first stage, which had taken 12.2 to 13.1, 8.9 for the second and 10.2 for the last.

@@ -192,6 +192,18 @@ At 16 MB we take 0.49 of SST's time, so that target of a half is only just met. 
 
 **The run at 2 GB gave no figure.** One system's process wrote bytes that are not UTF-8 to its standard error, and `launch.py` raised as it decoded them. The output that was kept does not say which system it was, or what it wrote.
 
+With that mended, the same product ran on another machine of the same kind. The system had been SST: its array of 2 GiB failed our check of the bytes, and its last words had stray bytes. We did not look for why, so the fault may be in our script for it.
+
+| 2 GB, ms | first | second | third |
+| --- | --- | --- | --- |
+| Moorings | 471 | 473 | 510 |
+| one socket | 433 | 410 | 638 |
+| MPI | 685 | 546 | 776 |
+| Ray | 1,178 | 1,368 | 1,353 |
+| seconds stolen from all cores | 0 | 31 | 34 |
+
+`ensemble` ran there three times for 10 s, with no errors in the first two. Those made 200,646 and 200,137 handoffs a second, with a p50 of 60 and 36 ms, a p99 of 223 and 80, and 31 and 12 s stolen. SST's traceback pushed the third's figures out of the output that was kept.
+
 This is `compare/streams.py`. Each cell has the p50 of a write in ms, its p99, a plain copy's p50, and GB a second. The command was ended after 500 s, before the third runs of Fortran and SST.
 
 | | first | second | third |

@@ -158,10 +158,19 @@ The first had 5.7 million calls, and the second 7.2 million under 447 faults. Fo
 | `streams-lossy` | 9 |  |  | 34,245 | 0 |
 | `streams-large` | 4 |  |  | 3,620 | 0 |
 
+## Under the full load
+
+`make audit AUDIT=full` ran once, on 6fe9cd29 and 32 quiet cores, after the last change to the store. Both of its runs held.
+
+| run | workers | handoffs a second | messages checked for order | seconds in which some node mostly waited for a core |
+| --- | --- | --- | --- | --- |
+| `full-hosts` | 1,024 | 181,785 | 47 million | 76 |
+| `full-disks-log` | 1,024 | 202,577 | 52 million | 50 |
+
 ## Not tried
 
 - Delay of single packets, and reordering. The kernel has no netem, so delay came only from TCP proxies, which the workers' datagrams pass.
 - A fault that is aimed at the middle of a 2 GB transfer. Each run of `giants` has only one or two values of that size.
 - That a stream which drops holds no more than `keep`, and that a stream's `Timeout` or `Expelled` has a cause. A team in asyncio, C or Fortran, or of over four ranks.
 - A load while readers and writers are open, streams in a recovery, `salvage`, `--checkpoint`, and several jobs in one directory. These have tests, but no record under load.
-- `AUDIT=full`, and separate machines.
+- Separate machines, but for [one run of `moorings check`](two-questions-of-scale.md).

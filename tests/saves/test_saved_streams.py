@@ -154,3 +154,32 @@ def test_jobs_that_only_do_items_each_go_on_from_the_last(tmp_path):
     for total in 1, 3, 6:
         done = command("run", "--checkpoint", tmp_path, "--", sys.executable, "-c", JOB)
         assert f"total {total}" in done.stdout
+
+
+def long_names(count: int) -> list[str]:
+    return [f"{index:0240}" for index in range(count)]
+
+
+def test_streams_whose_cursors_are_too_long_for_one_packet_are_loaded(start, connect, tmp_path):
+    saver, cursors = connect(start(1, copies=1).nodes[0]), long_names(4096)
+    for index in range(18):
+        with saver.writer(f"out/{index}", cursors=cursors) as out:
+            out.append(index)
+    saver.save(tmp_path / "saves")
+    loader, other = map(connect, start(2).nodes)
+    assert len(loader.load(tmp_path / "saves")) == 18
+    assert other.reader("out/7", cursor=cursors[-1]).read(timeout=60).body == 7
+
+
+def test_writers_with_many_cursors_may_all_open_at_once(start, connect):
+    nodes, cursors, count = start(3, voters=3).nodes, long_names(4096), 48
+    workers, barrier = [connect(nodes[it % 2]) for it in range(count)], threading.Barrier(count)
+
+    def open_one(worker):
+        barrier.wait()
+        return worker.writer("samples", cursors=cursors)
+
+    with ThreadPoolExecutor(count) as pool:
+        writers = list(pool.map(open_one, workers))
+    assert workers[0].published() == ["samples"]
+    assert workers[0].stats()["streams"]["samples"]["writers"] == len(writers)

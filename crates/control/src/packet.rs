@@ -14,7 +14,7 @@ use moorings_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Only a single entry can make a packet larger than a few hundred kilobytes.
+/// [`moorings_protocol::table::sizes`] keeps entries and requests far below this.
 pub const LARGEST_PACKET: usize = 16 << 20;
 
 #[derive(Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! - Entries are applied in order, and only once they are committed. Applying one never fails.
 //! - A stale entry changes nothing.
 //! - A batch is applied once, however often it is sent.
+//! - An operation that comes in pieces does nothing until the last.
 
 mod difference;
 mod exchange;
@@ -14,6 +15,7 @@ mod proposer;
 pub mod published;
 pub mod roster;
 mod sequencer;
+pub mod sizes;
 pub mod streams;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
@@ -25,7 +27,7 @@ pub use proposer::{OpId, Proposer, ReadId};
 pub use sequencer::Sequencer;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, NodeId, Settings, View};
+use crate::{Body, ClusterId, NodeId, Settings, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Table {
@@ -44,6 +46,8 @@ pub struct Table {
     lost_views: Vec<Range<u64>>,
     /// The number of each member's last batch, and what came of it.
     receipts: BTreeMap<NodeId, (u64, Vec<OpResult>)>,
+    /// What has come so far of each member's long operation.
+    pieces: BTreeMap<NodeId, Vec<Body>>,
     /// How many requests for changes each member has had carried out.
     settled: BTreeMap<NodeId, u64>,
 }
@@ -86,6 +90,11 @@ pub enum Loss {
 pub enum Op {
     Name(names::Op),
     Published(published::Op),
+    /// The next bytes of one that is too long for a batch. Only a [`Proposer`] makes these.
+    Piece {
+        bytes: Body,
+        is_last: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -125,6 +134,7 @@ impl Table {
             has_uncounted_loss: false,
             lost_views: Vec::new(),
             receipts: BTreeMap::new(),
+            pieces: BTreeMap::new(),
             settled: BTreeMap::new(),
         }
     }
@@ -224,24 +234,41 @@ impl Table {
         if !self.awaits(batch) {
             return;
         }
-        let apply = |op: &Op| match op {
+        let results = batch.ops.iter().map(|op| self.apply_op(batch.node, op, effects)).collect();
+        self.receipts.insert(batch.node, (batch.number, results));
+    }
+
+    fn apply_op(&mut self, node: NodeId, op: &Op, effects: &mut Vec<Effect>) -> OpResult {
+        match op {
             Op::Name(op) => {
                 let before = effects.len();
-                let result = self.names.apply(batch.node, op, effects);
+                let result = self.names.apply(node, op, effects);
                 if let Some(&Effect::Name(names::Effect { from: Some(loser), .. })) =
                     effects.get(before)
                 {
-                    self.published.on_gone(loser, batch.node, effects);
+                    self.published.on_gone(loser, node, effects);
                 }
                 OpResult::Name(result)
             }
             Op::Published(op) => {
                 let Self { published, names, is_in_doubt, .. } = self;
-                OpResult::Published(published.apply(batch.node, op, names, *is_in_doubt, effects))
+                OpResult::Published(published.apply(node, op, names, *is_in_doubt, effects))
             }
-        };
-        let results = batch.ops.iter().map(apply).collect();
-        self.receipts.insert(batch.node, (batch.number, results));
+            Op::Piece { bytes, is_last: false } => {
+                self.pieces.entry(node).or_default().push(bytes.clone());
+                OpResult::Published(published::OpResult::Noted)
+            }
+            Op::Piece { bytes, is_last: true } => {
+                let earlier = self.pieces.remove(&node).unwrap_or_default();
+                let whole = Vec::from_iter(earlier.iter().chain([bytes]).map(|it| &**it)).concat();
+                match postcard::from_bytes(&whole) {
+                    Ok(Op::Piece { .. }) | Err(_) => {
+                        OpResult::Published(published::OpResult::Stale)
+                    }
+                    Ok(op) => self.apply_op(node, &op, effects),
+                }
+            }
+        }
     }
 
     /// Every new view comes through here.
@@ -253,6 +280,7 @@ impl Table {
         self.settled.retain(|node, _| self.view.members.contains_key(node));
         for &node in old.members.keys().filter(|node| !self.view.members.contains_key(node)) {
             self.receipts.remove(&node);
+            self.pieces.remove(&node);
             self.names.on_expelled(node, effects);
             self.published.on_expelled(node, effects);
         }

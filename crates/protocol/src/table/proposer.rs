@@ -3,14 +3,18 @@
 //! Invariants:
 //!
 //! - One batch is in flight. It is sent again, unchanged, until the table has its receipt.
+//! - No batch is long. An operation that would make one so goes in pieces, with nothing between them.
 //! - A read is answered only by one that was first sent after it was asked for.
 
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Op, OpResult, Request, Table, ToLog};
-use crate::{NodeId, Time};
+use super::{
+    Batch, Op, OpResult, Request, Table, ToLog,
+    sizes::{BATCH_BYTES, encoded_bytes},
+};
+use crate::{Body, NodeId, Time};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(300);
 const MOST_OPS: usize = 256;
@@ -28,6 +32,8 @@ pub struct ReadId(pub u64);
 pub struct Proposer {
     last_op: u64,
     queued: VecDeque<(OpId, Op)>,
+    /// The unsent pieces of a long operation. It is ahead of all that are queued.
+    pieces: Option<(OpId, VecDeque<Body>)>,
     in_flight: Option<(Batch, Vec<OpId>)>,
     repeat_batch_at: Time,
     wanted_read: ReadId,
@@ -76,8 +82,8 @@ impl Proposer {
     }
 
     pub fn poll(&mut self, now: Time, me: NodeId, table: &Table) -> Option<ToLog> {
-        if self.in_flight.is_none() && !self.queued.is_empty() {
-            let (ids, ops) = self.queued.drain(..self.queued.len().min(MOST_OPS)).unzip();
+        if self.in_flight.is_none() && self.has_unsent() {
+            let (ids, ops) = self.take_batch();
             self.in_flight = Some((Batch { node: me, number: table.receipt(me).0 + 1, ops }, ids));
             self.repeat_batch_at = now;
         }
@@ -96,7 +102,7 @@ impl Proposer {
     pub fn next_timer(&self) -> Option<Time> {
         let batch = match self.in_flight {
             Some(_) => Some(self.repeat_batch_at),
-            None => (!self.queued.is_empty()).then_some(Time::ZERO),
+            None => self.has_unsent().then_some(Time::ZERO),
         };
         batch.into_iter().chain(self.next_read_at()).min()
     }
@@ -104,7 +110,35 @@ impl Proposer {
     /// Drops the operations of a membership that has ended. They get no result.
     pub fn end_membership(&mut self) {
         self.queued.clear();
-        self.in_flight = None;
+        (self.pieces, self.in_flight) = (None, None);
+    }
+
+    fn has_unsent(&self) -> bool {
+        self.pieces.is_some() || !self.queued.is_empty()
+    }
+
+    /// Some operations, and the ids of those whose results it will bring.
+    fn take_batch(&mut self) -> (Vec<OpId>, Vec<Op>) {
+        let (id, mut pieces) = match self.pieces.take() {
+            Some(begun) => begun,
+            None => {
+                let mut bytes = 0;
+                let fitting = self.queued.iter().take(MOST_OPS).take_while(|(_, op)| {
+                    bytes += encoded_bytes(op);
+                    bytes <= BATCH_BYTES
+                });
+                if let count @ 1.. = fitting.count() {
+                    return self.queued.drain(..count).unzip();
+                }
+                let (id, op) = self.queued.pop_front().expect("something is unsent");
+                let whole = postcard::to_stdvec(&op).expect("an operation is plain data");
+                (id, whole.chunks(BATCH_BYTES).map(Body::from).collect())
+            }
+        };
+        let bytes = pieces.pop_front().expect("the last piece ends the list");
+        let is_last = pieces.is_empty();
+        self.pieces = (!is_last).then_some((id, pieces));
+        (Vec::from_iter(is_last.then_some(id)), vec![Op::Piece { bytes, is_last }])
     }
 
     fn next_read_at(&self) -> Option<Time> {

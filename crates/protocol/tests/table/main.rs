@@ -2,6 +2,7 @@
 
 mod play;
 mod recoveries;
+mod sizes;
 
 use moorings_protocol::{
     Change, ClusterId, NodeId, Profile, Settings,

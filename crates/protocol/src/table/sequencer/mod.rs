@@ -11,15 +11,20 @@ mod views;
 use std::collections::BTreeMap;
 
 use self::{beats::Beats, orders::Orders, views::Views};
-use super::{Batch, Entry, Request, Table};
+use super::{
+    Batch, Entry, Request, Table,
+    sizes::{FULL_ENTRY_BYTES, FULL_ROUND_BYTES, encoded_bytes},
+};
 use crate::{Change, NodeId, Settings, Time};
 
-/// An entry takes no further batch once it has this many operations, since it must fit in one packet.
+/// An entry takes no further batch once it has this many operations, since every node applies it in one turn.
 const FULL_ENTRY_OPS: usize = 256;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Sequencer {
     batches: BTreeMap<NodeId, Batch>,
+    /// The first member that the last round had no room for. The next begins there, so all get their turns.
+    passed_over: Option<NodeId>,
     beats: Beats,
     orders: Orders,
     views: Views,
@@ -34,6 +39,7 @@ impl Sequencer {
         members.for_each(|node| views.decide(Change::Expel(node)));
         Self {
             batches: BTreeMap::new(),
+            passed_over: None,
             beats: Beats::new(now, settings),
             orders: Orders::new(settings),
             views,
@@ -114,15 +120,25 @@ impl Sequencer {
     }
 
     fn take_batches(&mut self) -> Vec<Entry> {
-        let (mut entries, mut batches, mut ops) = (Vec::new(), Vec::new(), 0);
-        while let Some((_, batch)) = self.batches.pop_first() {
+        let (mut entries, mut batches) = (Vec::new(), Vec::new());
+        let (mut ops, mut entry_bytes, mut round_bytes) = (0, 0, 0);
+        let first = self.passed_over.take().unwrap_or(NodeId(0));
+        while let Some((&node, _)) = self.batches.range(first..).chain(&self.batches).next() {
+            if round_bytes >= FULL_ROUND_BYTES {
+                self.passed_over = Some(node);
+                break;
+            }
+            let batch = self.batches.remove(&node).expect("it was just found");
+            let bytes = encoded_bytes(&batch);
             ops += batch.ops.len();
+            (entry_bytes, round_bytes) = (entry_bytes + bytes, round_bytes + bytes);
             batches.push(batch);
-            if ops >= FULL_ENTRY_OPS || self.batches.is_empty() {
+            if ops >= FULL_ENTRY_OPS || entry_bytes >= FULL_ENTRY_BYTES {
                 entries.push(Entry::Batches(std::mem::take(&mut batches)));
-                ops = 0;
+                (ops, entry_bytes) = (0, 0);
             }
         }
+        entries.extend((!batches.is_empty()).then_some(Entry::Batches(batches)));
         entries
     }
 }

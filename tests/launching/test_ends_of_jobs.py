@@ -93,27 +93,29 @@ def test_so_do_they_on_hosts_that_mpirun_has_reached(tmp_path, hosts):
 
 
 @pytest.mark.parametrize(
-    "number, in_a_script, is_saved",
+    "number, in_a_script, kept_as",
     [
-        (signal.SIGTERM, False, True),
-        (signal.SIGXCPU, True, True),
-        (signal.SIGSEGV, False, False),
-        (signal.SIGKILL, False, False),
+        (signal.SIGTERM, False, "save-000001"),
+        # Intel Fortran exits with the same code when a check fails.
+        (signal.SIGXCPU, True, "aside-000001"),
+        (signal.SIGSEGV, False, None),
+        (signal.SIGKILL, False, None),
         # As from its own watchdog.
-        (signal.SIGALRM, False, False),
-        (signal.SIGRTMIN, False, False),
+        (signal.SIGALRM, False, None),
+        (signal.SIGRTMIN, False, None),
         # As srun ends the ranks beside one that has crashed.
-        (signal.SIGTERM, True, False),
+        (signal.SIGTERM, True, None),
     ],
 )
 def test_a_signal_to_the_model_alone_is_saved_unless_it_may_be_a_crash(
-    tmp_path, number, in_a_script, is_saved
+    tmp_path, number, in_a_script, kept_as
 ):
     words = ["sh", "-c", '"$@"; exit $?', "sh"] * in_a_script + python(MODEL)
     with job(tmp_path / "saves", "--hosts=2", *words, cwd=tmp_path) as (launcher, model):
         model.send_signal(number)
         assert launcher.wait(60) == 128 + number
-    assert any(tmp_path.glob("saves/save-*")) == is_saved
+    assert [it.name for it in tmp_path.glob("saves/*-*")] == [kept_as] * bool(kept_as)
+    assert not kept_as or saved_day(tmp_path / "saves" / kept_as) == 7
 
 
 def test_a_stray_sigurg_neither_ends_a_job_nor_has_its_crash_saved(tmp_path):

@@ -1,6 +1,8 @@
 """Jobs of `moorings run --checkpoint`, each of which adds a day to a run."""
 
+import contextlib
 import os
+import signal
 import subprocess
 import sys
 
@@ -57,3 +59,41 @@ def saved_day(folder):
             day, tiles = worker.lookup("ocean")
             assert all((tile.fetch() == day).all() for tile in tiles)
             return day
+
+
+class SteeredJob(subprocess.Popen):
+    """Its model outlasts warnings, and publishes a day when it is asked to."""
+
+    def __init__(self, folder, script=None, *, hosts=2, before=(), **variables):
+        words = [*before, MOORINGS, "run", "--memory=64MiB", f"--checkpoint={folder}"]
+        words += [f"--hosts={hosts}", "--", *(["bash", "-c", script, "-"] if script else [])]
+        self.output, pipe = folder.parent.with_name(f"said-{os.urandom(4).hex()}"), subprocess.PIPE
+        with self.output.open("w") as errors:
+            super().__init__(
+                [*words, sys.executable, PROGRAMS / "days_on_request.py"],
+                stdin=pipe,
+                stdout=pipe,
+                stderr=errors,
+                text=True,
+                env=os.environ | variables,
+                start_new_session=True,
+            )
+        assert self.stdout.readline() == "ready\n", self.said()
+
+    said, family, node, end = Job.said, Job.family, Job.node, Job.end
+
+    def __exit__(self, *error):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.pid, signal.SIGKILL)
+        super().__exit__(*error)
+
+    def publish(self, day):
+        print(day, file=self.stdin, flush=True)
+        assert (line := self.stdout.readline()) == f"{day}\n", line + self.said()
+
+    def warn(self, number=signal.SIGTERM, send=os.kill):
+        send(self.pid, number)
+        assert self.stdout.readline() == f"{number.name}\n"
+
+    def await_saying(self, text, times=1):
+        eventually(lambda: self.said().count(text) >= times, 60, self.said)

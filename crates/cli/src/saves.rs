@@ -3,13 +3,13 @@
 use std::{
     io::{self, Write},
     path::PathBuf,
-    process,
+    process, thread,
     time::Duration,
 };
 
 use anyhow::Result;
 use moorings_client::{self as client, Wait, Worker, WorkerId};
-use moorings_saves::{self as saves, Checkpoint, Saved};
+use moorings_saves::{self as saves, Checkpoint, Occasion, Saved, Snapshot};
 use signal_hook::{
     consts::{SIGUSR1, SIGUSR2},
     iterator::Signals,
@@ -23,6 +23,9 @@ const SET_ASIDE: i32 = 3;
 /// After this, `moorings run` tries another node.
 const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 
+/// An early save that can't compare its names with the present ones by then gives way to the last.
+const COMPARE_WITHIN: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 pub struct Save {
     /// It is made if need be, and must have nothing in it but saves.
@@ -34,6 +37,12 @@ pub struct Save {
     /// For `moorings run`: the previous save stays, and having no names is no error.
     #[arg(long, hide = true)]
     as_checkpoint: bool,
+    /// The job's command runs until this one's input ends. If the names have then changed, this gives up.
+    #[arg(long, hide = true, requires = "as_checkpoint")]
+    early: bool,
+    /// The job's command may have crashed, so the save is set aside.
+    #[arg(long, hide = true, requires = "as_checkpoint", conflicts_with = "early")]
+    in_doubt: bool,
     #[command(flatten)]
     node: NodeToAsk,
 }
@@ -58,12 +67,17 @@ pub struct Scribe {
 
 impl Save {
     pub fn run(self) -> Result<()> {
-        let Self { directory, prefix, as_checkpoint, node } = self;
+        let Self { directory, prefix, as_checkpoint, early, in_doubt, node } = self;
         let mut is_set_aside = false;
         let patience = if as_checkpoint { Wait::at_most(CONNECT_WITHIN) } else { Wait::FOREVER };
+        let occasion = match (early, in_doubt) {
+            (true, _) => Occasion::Early(give_way_if_outdated(&node)?),
+            (_, true) => Occasion::InDoubt,
+            _ => Occasion::Last,
+        };
         as_worker(&node, patience, |worker| {
             let outcome = if as_checkpoint {
-                saves::save_checkpoint(worker, &directory, Wait::FOREVER)?
+                saves::save_checkpoint(worker, &directory, occasion, Wait::FOREVER)?
             } else {
                 Checkpoint::Saved(saves::save(worker, &directory, &prefix, Wait::FOREVER)?)
             };
@@ -74,6 +88,10 @@ impl Save {
                 Checkpoint::SetAside(why) => {
                     is_set_aside = true;
                     format!("moorings: {why}")
+                }
+                Checkpoint::Needless | Checkpoint::MadeAlready(_) if early => String::new(),
+                Checkpoint::MadeAlready(path) => {
+                    format!("no name has changed since {} was made", path.display())
                 }
                 Checkpoint::Needless => {
                     format!(
@@ -88,6 +106,22 @@ impl Save {
         }
         Ok(())
     }
+}
+
+/// Ends the process when its input ends, unless the save has the names as they then are.
+/// That leaves the directory as any kill does.
+fn give_way_if_outdated(node: &NodeToAsk) -> io::Result<Snapshot> {
+    let (snapshot, socket) = (Snapshot::default(), node.socket());
+    let theirs = snapshot.clone();
+    thread::Builder::new().spawn(move || {
+        _ = io::copy(&mut io::stdin(), &mut io::sink());
+        let wait = Wait::at_most(COMPARE_WITHIN);
+        let worker = Worker::connect(Some(&socket), None, wait);
+        if !worker.is_ok_and(|it| theirs.is_current(&it, wait)) {
+            process::exit(1);
+        }
+    })?;
+    Ok(snapshot)
 }
 
 impl Load {
@@ -123,8 +157,11 @@ fn as_worker(
     let worker = Worker::connect(Some(&node.socket()), None, patience)?;
     let outcome = work(&worker);
     _ = worker.close(Wait::at_most(Worker::CLOSE_PATIENCE));
-    // It has been done, even if nobody reads this.
-    _ = writeln!(io::stdout(), "{}", outcome?);
+    let said = outcome?;
+    if !said.is_empty() {
+        // It has been done, even if nobody reads this.
+        _ = writeln!(io::stdout(), "{said}");
+    }
     Ok(())
 }
 

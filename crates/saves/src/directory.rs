@@ -241,7 +241,11 @@ impl Unfinished {
         self.rename(&next_name(WHOLE, &self.earlier.saves))
     }
 
-    /// The same, but a load of the directory passes over it.
+    pub fn path_if_committed(&self) -> PathBuf {
+        self.path.with_file_name(next_name(WHOLE, &self.earlier.saves))
+    }
+
+    /// Like [`Self::commit`], but a load of the directory passes over it.
     pub fn set_aside(&self) -> Result<PathBuf> {
         self.rename(&next_name(ASIDE, &self.earlier.aside))
     }
@@ -303,7 +307,7 @@ pub(super) fn is_removable(save: &Path) -> bool {
 }
 
 /// The lengths of its files, as far as they can be read.
-pub(super) fn bytes_in(folder: &Path) -> u64 {
+fn bytes_in(folder: &Path) -> u64 {
     let bytes = |entry: fs::DirEntry| {
         let found = entry.metadata().inspect(|_| note_step()).ok()?;
         Some(if found.is_dir() { bytes_in(&entry.path()) } else { found.len() })

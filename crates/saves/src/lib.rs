@@ -7,6 +7,7 @@
 mod crew;
 mod directory;
 mod files;
+mod footprint;
 mod lineage;
 mod load;
 mod manifest;
@@ -25,6 +26,7 @@ use std::{
     io::{self, Write},
     path::{self, Path, PathBuf},
     sync::{
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
@@ -72,6 +74,32 @@ pub enum Checkpoint {
     SetAside(Error),
     /// The job has changed nothing.
     Needless,
+    /// The job has changed nothing since it made this save.
+    MadeAlready(PathBuf),
+}
+
+/// When a job saves.
+#[derive(Clone)]
+pub enum Occasion {
+    /// Its command still runs, but the SIGKILL is near.
+    Early(Snapshot),
+    Last,
+    /// Its command may have crashed, so the save is set aside.
+    InDoubt,
+}
+
+/// Which names a save has, once it has read them.
+#[derive(Clone, Default)]
+pub struct Snapshot(Arc<OnceLock<lineage::Mark>>);
+
+impl Snapshot {
+    /// Whether the names are known to be just so now.
+    pub fn is_current(&self, worker: &Worker, wait: Wait) -> bool {
+        self.0.get().is_some_and(|then| {
+            let now = worker.meanings("", Duration::ZERO, wait);
+            now.is_ok_and(|now| lineage::Mark::saved("", &now) == *then)
+        })
+    }
 }
 
 /// Writes the published names that start with `prefix`, as they are at one index of the log and with
@@ -81,19 +109,26 @@ pub enum Checkpoint {
 /// After a timeout or an interruption, the directory may have the old save or the new.
 pub fn save(worker: &Worker, directory: &Path, prefix: &str, wait: Wait) -> Result<Saved> {
     let (directory, prefix) = (for_every_host(directory)?, prefix.to_owned());
-    let save = move |it: &Worker| save::save(it, &directory, &prefix, false);
+    let save = move |it: &Worker| save::save(it, &directory, &prefix, None);
     match employ(worker, "a save", Duration::MAX, wait, save)? {
         Checkpoint::Saved(saved) => Ok(saved),
         Checkpoint::SetAside(error) => Err(error),
-        Checkpoint::Needless => unreachable!("only a checkpoint is left out"),
+        Checkpoint::Needless | Checkpoint::MadeAlready(_) => {
+            unreachable!("only a checkpoint is left out")
+        }
     }
 }
 
-/// A job's last save, of every name. The one that it follows stays.
-pub fn save_checkpoint(worker: &Worker, directory: &Path, wait: Wait) -> Result<Checkpoint> {
+/// A job's save, of every name. The one that the job began from stays.
+pub fn save_checkpoint(
+    worker: &Worker,
+    directory: &Path,
+    occasion: Occasion,
+    wait: Wait,
+) -> Result<Checkpoint> {
     let directory = for_every_host(directory)?;
     employ(worker, "a save", GIVE_UP_AFTER, wait, move |it| {
-        let outcome = save::save(it, &directory, "", true)?;
+        let outcome = save::save(it, &directory, "", Some(&occasion))?;
         directory::retire_salvage(&directory, it.cluster());
         Ok(outcome)
     })
@@ -118,7 +153,7 @@ pub fn load_checkpoint(worker: &Worker, directory: &Path, wait: Wait) -> Result<
             loaded => Some(loaded?),
         };
         marks::remember(it, &[(lineage::Mark::began_with_these_names(it)?, 0)])?;
-        save::rehearse(it, &directory, loaded.as_ref().map_or(0, |it| it.nbytes))?;
+        save::rehearse(it, &directory)?;
         Ok(loaded)
     })
 }

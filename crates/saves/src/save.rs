@@ -1,6 +1,9 @@
 //! One save, as its employer sees it.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use moorings_client::{
     Error, ErrorKind, Handle, Result, Worker, awake_time,
@@ -10,14 +13,16 @@ use moorings_types::{TicketId, ValueId, meaning::StreamImage, streams};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    CALLS_AT_ONCE, Checkpoint, UNTIL_CLOSED,
+    CALLS_AT_ONCE, Checkpoint, Occasion, UNTIL_CLOSED,
     crew::{Crew, IfStuck, Item},
     directory::{
-        IfBusy, Listing, Unfinished, bytes_in, check_is_for_saves, is_removable, retire,
+        IfBusy, Listing, Unfinished, check_is_for_saves, is_removable, retire,
         retire_despite_readers, set_aside, with_scratch,
     },
-    files, in_parallel,
-    lineage::{Family, Lineage, Mark, Succession},
+    files,
+    footprint::Footprint,
+    in_parallel,
+    lineage::{Family, Found, Lineage, Mark, Succession},
     load,
     manifest::{self, AnyLineage, MOST_NAMES, Manifest, Name},
     marks::{self, folder_at},
@@ -70,8 +75,10 @@ pub(super) fn save(
     employer: &Worker,
     directory: &Path,
     prefix: &str,
-    is_checkpoint: bool,
+    occasion: Option<&Occasion>,
 ) -> Result<Checkpoint> {
+    let is_checkpoint = occasion.is_some();
+    let is_early = matches!(occasion, Some(Occasion::Early(_)));
     if !is_checkpoint {
         check_is_for_saves(directory)?;
     }
@@ -82,6 +89,9 @@ pub(super) fn save(
     // Likewise, or the names from before a load could pass for its descendants.
     let mut memory = records::recall(employer, &family, directory, prefix)?;
     let (saved, objects) = hold_names(employer, prefix, is_checkpoint)?;
+    if let Some(Occasion::Early(snapshot)) = occasion {
+        _ = snapshot.0.set(saved.clone());
+    }
     memory.date(marks::recall(employer, std::slice::from_ref(&saved))?.get(&saved).copied());
     let names = Vec::from_iter(objects.iter().map(|it| &*it.name));
     let Succession {
@@ -94,12 +104,14 @@ pub(super) fn save(
         covers_names,
         remarks,
     } = family.succession(&memory, &names);
+    // An early save leaves this to the last one, since it reads every byte.
+    let is_sound = |names| is_early || would_load(employer, &family, names);
     // A copy of what it loaded would be the rival of a job that has done some work.
     let is_unchanged = || -> Result<bool> {
         let now = Mark::began_with_these_names(employer)?;
         Ok(family.own_ancestors_of(&lineage).is_empty()
             && marks::recall(employer, std::slice::from_ref(&now))?.contains_key(&now)
-            && would_load(employer, &family, if rival.is_some() { &[] } else { &names }))
+            && is_sound(if rival.is_some() { &[] } else { &names }))
     };
     let has_saves = !unfinished.earlier.saves.is_empty();
     let sharing = Sharing::of(employer, directory, has_saves, is_checkpoint)?;
@@ -107,6 +119,14 @@ pub(super) fn save(
         && (names.is_empty() && !covers_names && rival.is_none() || is_unchanged()?)
     {
         return Ok(Checkpoint::Needless);
+    }
+    if let Some(newest) = family.saves.last()
+        && is_checkpoint
+        && newest.id() == (lineage.cluster.clone(), lineage.time_us)
+        && newest.damage.is_none()
+        && is_sound(&names)
+    {
+        return Ok(Checkpoint::MadeAlready(newest.path.clone()));
     }
     if names.is_empty() && !is_checkpoint && family.may_have_names() {
         let which = if prefix.is_empty() { String::new() } else { format!(" under {prefix:?}") };
@@ -128,7 +148,18 @@ pub(super) fn save(
             path.display()
         ))));
     }
-    retire(&grandparents);
+    let early = if is_checkpoint { early_saves(&family, &lineage) } else { Vec::new() };
+    // An early save may have fallen between two publishes, so the loaded one is the better to go back to.
+    let (loaded, spare): (Vec<_>, Vec<_>) =
+        grandparents.iter().cloned().partition(|it| !early.is_empty() && !early.contains(it));
+    retire(&spare);
+    let keeps_loaded = !loaded.is_empty()
+        && early
+            .last()
+            .is_some_and(|it| Footprint::of(it).lack(directory, Footprint::NONE).is_none());
+    if !keeps_loaded {
+        retire(&loaded);
+    }
     let manifest =
         write(employer, &unfinished.path, objects, lineage, sharing).inspect_err(|error| {
             // The next try may need their room.
@@ -136,7 +167,18 @@ pub(super) fn save(
                 retire_despite_readers(&grandparents);
             }
         })?;
+    if matches!(occasion, Some(Occasion::InDoubt)) {
+        return Ok(Checkpoint::SetAside(refused(format!(
+            "the next job will not have these names. They are kept in {}; to go on from them, \
+             rename that to {}, and otherwise remove it",
+            unfinished.set_aside()?.display(),
+            unfinished.path_if_committed().display()
+        ))));
+    }
     let path = unfinished.commit()?;
+    if keeps_loaded {
+        retire(&early);
+    }
     if is_checkpoint {
         set_aside(&hidden);
         doubted.retain(|it| it.exists());
@@ -154,6 +196,13 @@ pub(super) fn save(
     }
     remarks.iter().for_each(|it| remark(it));
     Ok(Checkpoint::Saved(manifest.summary(&path)))
+}
+
+/// The job's own saves of every name, which this one replaces. The newest is last.
+fn early_saves(family: &Family, new: &Lineage) -> Vec<PathBuf> {
+    let own = family.own_ancestors_of(new);
+    let whole = family.saves.iter().filter(|it| it.lineage.prefix.is_empty());
+    whole.map(|it| it.path.clone()).filter(|it| own.contains(it)).collect()
 }
 
 /// Whether a load would give at least these names. The hosts check every byte of the saves that it needs.
@@ -220,27 +269,21 @@ pub(super) fn write_manifest(
     files::write_synced(&save.join(manifest::FILE), &manifest.to_bytes()).map(|_| manifest)
 }
 
-/// Fails as a checkpoint of so many bytes would.
-pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Result<()> {
+/// Fails as a checkpoint would that is like what the job has loaded.
+pub(super) fn rehearse(employer: &Worker, directory: &Path) -> Result<()> {
     let listing = Listing::of(directory)?;
     let family = read_family(&listing.saves);
     let next = family.succession(&records::recall(employer, &family, directory, "")?, &[]);
     let spare = next.grandparents.iter().filter(|it| is_removable(it)).chain(&listing.partial);
-    let spare_bytes: u64 = spare.map(|it| bytes_in(it)).sum();
-    // Some disks give no size.
-    if let Ok(disk) = rustix::fs::statvfs(directory)
-        && let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(spare_bytes)
-        && disk.f_blocks > 0
-        && room < nbytes
-    {
-        let message = format!(
-            "{} has room for {room} more bytes, and its last save took {nbytes}; make room for two saves",
-            directory.display()
-        );
+    let spare: Footprint = spare.map(|it| Footprint::of(it)).sum();
+    let share = |(save, taken): &(&Found, Vec<bool>)| Footprint::of_part(save, taken);
+    let last: Footprint = family.select()?.parts.iter().map(share).sum();
+    if let Some(lack) = last.lack(directory, spare) {
+        let message = format!("{} {lack}; make room for two saves", directory.display());
         return Err(Error::new(ErrorKind::NotSaved, message));
     }
     with_scratch(directory, |save| {
-        if spare_bytes == 0 {
+        if spare.nbytes == 0 {
             // Only a write shows a quota that is used up.
             files::write_synced(&save.join(manifest::OBJECTS_FILE), &[1; PROBE_BYTES])?;
         }

@@ -268,7 +268,8 @@ def announcing_deaths(
                 cluster.close()
                 return stopping.set()
             for node in [node for node in alive if not node.running]:
-                if in_background(announce, node):
+                # This thread may have been held up while the cluster was stopped.
+                if not stopping.is_set() and in_background(announce, node):
                     alive.remove(node)
                     say(f"the node on {node.host} has stopped, and its workers are expelled")
 

@@ -14,9 +14,11 @@ from .._launch._local_node import KeptArbiter
 from .._launch._node_command import add_options, own_release
 from . import checkpoints, launchers
 from .channel import say
+from .command import Command
+from .early_saves import EarlySaves
 from .job import Job
 from .lookout import listening_for_warning
-from .signals import WARNINGS, is_warning_on_its_way, run_command
+from .signals import WARNINGS
 
 # As for `env` and `timeout`, so that it can be told from the command's own failures.
 NO_CLUSTER = 125
@@ -130,17 +132,39 @@ def run(options: argparse.Namespace) -> int:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         if nodes.page:
             say(f"watch it at {nodes.page}")
-        if not checkpoint:
-            return run_command(options.command, nodes.variables, nodes.set_suspended).code
-        checkpoint.load(node := nodes.variables["MOORINGS_NODE"])
+        if checkpoint:
+            return run_and_save(options.command, nodes, checkpoint)
+        with Command(options.command, nodes.variables, nodes.set_suspended) as command:
+            return command.run()
+
+
+def run_and_save(words: list[str], nodes: Nodes, checkpoint: checkpoints.Checkpoint) -> int:
+    checkpoint.load(node := nodes.variables["MOORINGS_NODE"])
+    with contextlib.ExitStack() as stack:
+        early = EarlySaves(checkpoint.folder, nodes.savers)
+        stack.callback(early.abandon)
         with contextlib.nullcontext() if nodes.are_a_step else listening_for_warning(node):
-            code, was_warned = run_command(options.command, nodes.variables, nodes.set_suspended)
-            was_warned = was_warned or (code != 0 and is_warning_on_its_way())
-        if code == 0 or was_warned or checkpoints.was_node_warned(node):
+            command = Command(words, nodes.variables, nodes.set_suspended, early)
+            code, verdict = stack.enter_context(command).run(), command.verdict()
+        if verdict == "save" or checkpoints.was_node_warned(node):
+            if command.warn_survivors():
+                await_survivors(command, early, checkpoint.patience_seconds)
+            early.finish()
             checkpoint.save(nodes.savers, nodes.arbiter)
+        elif verdict == "in doubt":
+            say(f"the command ended with {code}, as if warned, but no warning came from outside")
+            checkpoint.save(nodes.savers, nodes.arbiter, is_in_doubt=True)
         else:
             say(f"the command ended with {code} and no warning had come, so nothing is saved")
         return code
+
+
+def await_survivors(command: Command, early: EarlySaves, seconds: float) -> None:
+    """A script dies of a warning at once, while its model may need time to publish."""
+    say(f"the command has ended, but processes of its own go on; they have {seconds:g} s to end")
+    early.start()
+    if not command.await_survivors(seconds):
+        say(f"some are still running; to wait longer, set {checkpoints.PATIENCE_VARIABLE}")
 
 
 def main() -> int:

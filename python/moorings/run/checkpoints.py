@@ -35,7 +35,7 @@ LONGEST_PAUSE_SECONDS = 30
 LOOK_FOR_ABSENT_SECONDS = 2
 POLL_SECONDS = 0.02
 
-# Tries "save" or "salvage" to a folder, and gives the exit code.
+# Tries "save" or "salvage", with any options, to a folder, and gives the exit code.
 Runner = Callable[[str, str], int]
 # A live node's socket, and what goes through it.
 Saver = tuple[str, Runner]
@@ -58,10 +58,10 @@ class Checkpoint:
         parts = _native.path_as_typed(typed).absolute().parts
         # What `..` leads out of may be gone by the end. Other links can differ between hosts.
         ups = max((at + 1 for at, part in enumerate(parts) if part == ".."), default=1)
-        self._folder = str(Path(*parts[:ups]).resolve().joinpath(*parts[ups:]))
+        self.folder = str(Path(*parts[:ups]).resolve().joinpath(*parts[ups:]))
         patience = os.environ.get(PATIENCE_VARIABLE) or PATIENCE_SECONDS
         try:
-            self._patience_seconds = float(patience)
+            self.patience_seconds = float(patience)
         except ValueError:
             raise Refused(f"{PATIENCE_VARIABLE} is {patience!r}; give it in seconds") from None
 
@@ -70,35 +70,38 @@ class Checkpoint:
             raise Refused(
                 "--checkpoint needs a node on this host; run it on one of the job's hosts"
             )
-        if run_native("load", node, self._folder):
-            raise Refused(
-                f"could not use the checkpoint {self._folder}, so the command was not run"
-            )
+        if run_native("load", node, self.folder):
+            raise Refused(f"could not use the checkpoint {self.folder}, so the command was not run")
 
-    def save(self, savers: Callable[[], Iterable[Saver]], arbiter: KeptArbiter) -> None:
+    def save(
+        self, savers: Callable[[], Iterable[Saver]], arbiter: KeptArbiter, is_in_doubt: bool = False
+    ) -> None:
         """Only Ctrl-C stops it. A batch system's signals leave time in which it may finish.
 
         If the log is lost or in doubt, the names are salvaged first, as the SIGKILL may be near.
         """
         code = salvaged = None
+        verb = "save --in-doubt" if is_in_doubt else "save"
         with making_do(arbiter.address):
             for tried, run in enumerate(self._tries(savers)):
                 log = state_of_log(arbiter, is_first_try=tried == 0)
                 if log in ("lost", "in doubt") and salvaged not in SALVAGED:
-                    salvaged = run("salvage", self._folder)
+                    salvaged = run("salvage", self.folder)
                 if log == "in doubt" and salvaged == 0:
                     break  # A silent host may yet come back, but a doubt stays.
-                if (code := run("save", self._folder)) in (0, SET_ASIDE):
+                if (code := run(verb, self.folder)) in (0, SET_ASIDE):
                     break
+        if code == SET_ASIDE and is_in_doubt:
+            return
         if code == SET_ASIDE:
             raise Refused("the command's names were set aside, and the next job will not have them")
         if code != 0 and salvaged in SALVAGED:
             raise NotSaved(
                 "the command's names were only salvaged, so their latest changes may be missing. "
-                f"No job goes on from {self._folder} until you keep or remove that salvage"
+                f"No job goes on from {self.folder} until you keep or remove that salvage"
             )
         if code != 0:
-            raise NotSaved(f"the command has ended, but its names were not saved to {self._folder}")
+            raise NotSaved(f"the command has ended, but its names were not saved to {self.folder}")
 
     def _tries(self, savers: Callable[[], Iterable[Saver]]) -> Iterator[Runner]:
         """Each live node in turn, and then so again until the patience has run out."""
@@ -110,9 +113,9 @@ class Checkpoint:
             if node is None or (deadline and time.monotonic() >= deadline):
                 return
             if deadline is None:
-                deadline = time.monotonic() + self._patience_seconds
+                deadline = time.monotonic() + self.patience_seconds
                 say(
-                    f"NOT SAVED yet. The nodes stay up for {self._patience_seconds:g} s, "
+                    f"NOT SAVED yet. The nodes stay up for {self.patience_seconds:g} s, "
                     "while this tries again. Mend the cause, or run "
                     f"`moorings save --node={node} OTHER_DIR` "
                     "on one of the job's hosts, or `salvage` for `save` if a value is lost. "
@@ -166,16 +169,18 @@ def saver_here(node: str) -> Saver:
     return node, lambda verb, folder: run_native(verb, node, folder, pause)
 
 
+def start_native(verb: list[str], node: str, folder: str, stdin: int) -> subprocess.Popen[bytes]:
+    words = ["moorings", *verb, "--as-checkpoint", f"--node={node}", "--", folder]
+    return subprocess.Popen(words, stdin=stdin, stdout=sys.stderr, **own_release())
+
+
 def run_native(
     verb: str, node: str, folder: str, wait: Callable[[float], None] = time.sleep
 ) -> int:
     try:
         if verb == "salvage":
             _native.status(node, ANSWER_SECONDS)  # It would wait for a paused node for good.
-        words = ["moorings", verb, "--as-checkpoint", f"--node={node}", "--", folder]
-        process = subprocess.Popen(
-            words, stdin=subprocess.DEVNULL, stdout=sys.stderr, **own_release()
-        )
+        process = start_native(verb.split(), node, folder, subprocess.DEVNULL)
     except (Error, OSError) as error:
         say(f"can't start `moorings {verb}`: {error}")
         return 1

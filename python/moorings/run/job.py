@@ -141,7 +141,7 @@ class Job:
                 sender, news = self._news.get(timeout=WATCH_SECONDS)
                 if sender is channel and "saved" in news:
                     if news["saved"] == 0:
-                        say(f"another host has made the {verb} to {folder}")
+                        say(f"another host has made the {verb.split()[0]} to {folder}")
                     return int(news["saved"])
         return 1
 

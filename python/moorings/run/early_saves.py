@@ -1,0 +1,75 @@
+"""Saves that don't wait for the command, since it may be stuck until the SIGKILL.
+
+The cluster may yet go on, so these declare no host dead and salvage nothing.
+"""
+
+import contextlib
+import itertools
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+
+from ..errors import Error
+from .channel import say
+from .checkpoints import POLL_SECONDS, SET_ASIDE, Saver, start_native
+from .signals import pause
+
+# Most commands end sooner, and LSF leaves 10 s in all.
+FIRST_AFTER_SECONDS = 2
+# If no SIGKILL comes, the pause between two saves grows, as this part of the time so far.
+PAUSE_PART = 1 / 8
+
+
+class EarlySaves:
+    def __init__(self, folder: str, savers: Callable[[], Iterable[Saver]]) -> None:
+        self._folder, self._savers = folder, savers
+        self._process: subprocess.Popen[bytes] | None = None
+        self._began_at: float | None = None
+        self._next_at, self._failures, self._has_started = 0.0, 0, False
+
+    @property
+    def pids(self) -> set[int]:
+        return {self._process.pid} if self._process else set()
+
+    def tend(self) -> None:
+        """The first call starts the clock. A save of names that have not changed writes nothing."""
+        now = time.monotonic()
+        if self._began_at is None:
+            self._began_at, self._next_at = now, now + FIRST_AFTER_SECONDS
+        if self._process and (code := self._process.poll()) is not None:
+            self.abandon()
+            self._failures += code != 0
+            self._next_at = now + max(1, PAUSE_PART * (now - self._began_at))
+            if code == SET_ASIDE:  # So would every other be.
+                self._next_at = float("inf")
+        if not self._process and now >= self._next_at:
+            if not self._has_started:
+                say("the command still runs after a SIGTERM, so its names are saved meanwhile")
+            self._next_at = now + FIRST_AFTER_SECONDS
+            self.start()
+
+    def start(self) -> None:
+        """Begins one now. One that is under way may have older names, but is nearer its end."""
+        self._has_started = True
+        if self._process:
+            return
+        nodes = itertools.cycle(dict.fromkeys(node for node, _ in self._savers()))
+        if node := next(itertools.islice(nodes, self._failures, None), None):
+            with contextlib.suppress(Error, OSError):  # It is tried again.
+                self._process = start_native(
+                    ["save", "--early"], node, self._folder, subprocess.PIPE
+                )
+
+    def finish(self) -> None:
+        """The command has ended. A save under way gives up, unless it has the last names."""
+        if self._process and self._process.stdin:
+            self._process.stdin.close()
+            while self._process.poll() is None:
+                pause(POLL_SECONDS)
+        self.abandon()
+
+    def abandon(self) -> None:
+        if self._process:
+            with self._process:
+                self._process.kill()
+        self._process = None

@@ -1,0 +1,119 @@
+"""A warning reaches the model once, even through a script. Only one from outside is a warning."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from launching.test_run import python
+from support import MOORINGS
+from support.checkpointed_jobs import SteeredJob, saved_day
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "disk" / "saves"
+
+
+def kill_each(launcher, number):
+    """As a batch system does. The launcher is stopped meanwhile, since this machine may be busy."""
+    everyone = [top := psutil.Process(launcher), *top.children(recursive=True)]
+    top.suspend()
+    for process in everyone:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+    top.resume()
+
+
+SENDERS = {"the launcher": os.kill, "its group": os.killpg, "each process": kill_each}
+SCRIPTS = {"in the launcher's group": 'exec "$@"', "in its own": 'exec setsid "$@"'}
+
+
+@pytest.mark.parametrize("model", SCRIPTS)
+@pytest.mark.parametrize("whom", SENDERS)
+def test_a_signal_reaches_the_command_once(folder, whom, model):
+    with SteeredJob(folder, SCRIPTS[model], hosts=1) as job:
+        for _ in range(3):
+            job.warn(signal.SIGUSR1, SENDERS[whom])
+            # The launcher deals with signals in turn, so a second SIGUSR1 would come first.
+            job.warn(signal.SIGTERM)
+        job.end()
+
+
+SCRIPTS_THAT_END = {
+    "dies": '"$@"; echo never',
+    "has another inside": """bash -c '"$@"; echo never' - "$@"; echo never""",
+}
+
+
+@pytest.mark.parametrize("script", SCRIPTS_THAT_END)
+@pytest.mark.parametrize("whom", SENDERS)
+def test_a_model_whose_script_dies_is_saved_at_once_and_again_at_its_end(folder, whom, script):
+    with SteeredJob(folder, SCRIPTS_THAT_END[script]) as job:
+        job.publish(1)
+        job.warn(signal.SIGUSR1, SENDERS[whom])
+        job.await_saying("saved 1 name")
+        job.publish(2)
+        job.end(128 + signal.SIGUSR1)
+        assert job.stdout.read() == ""
+    assert saved_day(folder) == 2
+
+
+def test_a_warning_that_a_script_has_passed_on_is_not_repeated(folder):
+    with SteeredJob(folder, """trap 'kill -USR1 $!' USR1; "$@" <&0 & wait""") as job:
+        job.publish(1)
+        job.warn(signal.SIGUSR1)
+        job.await_saying("saved 1 name")
+        job.publish(2)
+        job.end(128 + signal.SIGUSR1)
+        assert job.stdout.read() == ""
+    assert saved_day(folder) == 2
+
+
+def test_a_model_that_outlives_its_script_is_waited_for_only_so_long(folder):
+    with SteeredJob(folder, SCRIPTS_THAT_END["dies"], MOORINGS_SAVE_PATIENCE="1") as job:
+        job.publish(1)
+        job.warn(signal.SIGUSR1)
+        assert job.wait(60) == 128 + signal.SIGUSR1
+    assert saved_day(folder) == 1 and "still running" in job.said()
+
+
+@pytest.mark.parametrize("plot", ["sleep 600", "(trap '' USR1; exec sleep 600)"])
+@pytest.mark.parametrize("is_warned", [False, True])
+def test_an_idle_process_that_the_command_leaves_holds_no_job_up(folder, plot, is_warned):
+    with SteeredJob(folder, f'{plot} & exec "$@"', hosts=1) as job:
+        job.publish(1)
+        if is_warned:
+            job.warn(signal.SIGUSR1)
+        job.end()
+    assert saved_day(folder) == 1
+
+
+CRASH = """
+    import os, sys, moorings, numpy
+    worker = moorings.connect()
+    worker.publish("ocean", (2, [worker.put(numpy.full(9, 2))]))
+    os._exit(int(sys.argv[1]))
+"""
+
+
+@pytest.mark.parametrize(
+    "script, error, code",
+    [('exec "$@"', 408, 408 % 256), ("""trap 'kill 0' EXIT; "$@" """, 1, 128 + signal.SIGTERM)],
+    ids=["a failed check of Intel Fortran's", "a script that clears up"],
+)
+def test_a_crash_that_looks_like_a_warning_is_set_aside(folder, script, error, code):
+    with SteeredJob(folder) as first:
+        first.publish(1)
+        first.end()
+    words = [MOORINGS, "run", "--memory=64MiB", f"--checkpoint={folder}", "--", "bash", "-c"]
+    words += [script, "-", *python(CRASH), str(error)]
+    done = subprocess.run(words, capture_output=True, text=True, start_new_session=True, timeout=90)
+    assert done.returncode == code and saved_day(folder) == 1, done.stderr
+    aside, next_save = folder / "aside-000001", folder / "save-000002"
+    assert f"in {aside}" in done.stderr and f"rename that to {next_save}" in done.stderr
+    aside.rename(next_save)
+    assert saved_day(folder) == 2

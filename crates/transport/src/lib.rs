@@ -69,7 +69,7 @@ pub use crate::{
     link::LinkStream,
     on_loop::LoopTasks,
     pace::{Stopwatch, paces::Pace},
-    peers::Lane,
+    peers::{Errand, Lane},
     pull::bundle::{Bundle, Bundles},
     pull::{Pull, PullId},
     question::Answerer,
@@ -402,29 +402,33 @@ impl Transport {
     /// preferring the first. It ends with [`Event::Pulled`], and never gives up by itself. A source
     /// whose copy is too short counts as lacking the value.
     pub fn pull(&self, value: ValueId, offset: u64, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        self.start_pull(value, offset, None, into, sources, Place::Alone)
+        self.start_pull(value, offset, None, into, sources, (Errand::Fetch, Place::Alone))
     }
 
     /// Like [`Self::pull`], for a part that need not be contiguous. It arrives packed.
     pub fn pull_slab(&self, value: ValueId, slab: Slab, into: BlobMut, sources: Vec<Peer>) -> Pull {
         assert_eq!(into.len(), slab.packed_bytes(), "the room must fit the slab");
-        self.start_pull(value, 0, Some(slab), into, sources, Place::Alone)
+        self.start_pull(value, 0, Some(slab), into, sources, (Errand::Fetch, Place::Alone))
     }
 
     /// Like [`Self::pull`], for a whole value that other hosts may want at the same time. A busy
-    /// source sends this host to one that is ahead of it, and sends later ones here. If that host
-    /// fails or falls silent, the rest comes from `sources`. Publish before dropping the [`Pull`],
-    /// so that those behind find the one or the other.
-    pub fn pull_in_line(&self, value: ValueId, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        let place = if into.len() >= LEAST_PASSED_ON_BYTES { Place::InLine } else { Place::Alone };
-        self.start_pull(value, 0, None, into, sources, place)
-    }
-
-    /// The same for a backup. Other hosts may be sent here for a long value, but it waits for none.
-    pub fn pull_at_head(&self, value: ValueId, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        let place =
-            if Lane::for_len(into.len()) == Lane::Long { Place::AtHead } else { Place::Alone };
-        self.start_pull(value, 0, None, into, sources, place)
+    /// source sends a fetch to a host that is ahead of it, and sends later ones here. If that host
+    /// fails or falls silent, the rest comes from `sources`. A backup waits for no other host, and a
+    /// repair joins no line. Publish before dropping the [`Pull`], so that those behind find the one
+    /// or the other.
+    pub fn pull_for(
+        &self,
+        errand: Errand,
+        value: ValueId,
+        into: BlobMut,
+        sources: Vec<Peer>,
+    ) -> Pull {
+        let place = match errand {
+            Errand::Fetch | Errand::Body if into.len() >= LEAST_PASSED_ON_BYTES => Place::InLine,
+            Errand::Backup if Lane::for_len(into.len()) == Lane::Long => Place::AtHead,
+            _ => Place::Alone,
+        };
+        self.start_pull(value, 0, None, into, sources, (errand, place))
     }
 
     fn start_pull(
@@ -434,18 +438,18 @@ impl Transport {
         slab: Option<Slab>,
         into: BlobMut,
         sources: Vec<Peer>,
-        place: Place,
+        (errand, place): (Errand, Place),
     ) -> Pull {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let lane = slab.as_ref().map_or(Lane::for_len(into.len()), slab::lane_for);
         let (shared, slab) = (self.shared.clone(), slab.as_ref().map(slab::encode));
-        let order = pull::Order { shared, id, value, offset, slab, lane, place };
+        let order = pull::Order { shared, id, value, offset, slab, lane, errand, place };
         let (pull, begun) = order.begin(sources);
         begun.race(into);
         pull
     }
 
-    /// Like [`Self::pull`], for a whole value. A short one shares its round trip with the rest of the
+    /// Like [`Self::pull_for`], for a repair. A short one shares its round trip with the rest of the
     /// bundle, and may end with [`Event::GivenBack`].
     pub fn pull_in(
         &self,
@@ -456,11 +460,11 @@ impl Transport {
     ) -> Pull {
         let lane = Lane::for_len(into.len());
         if lane == Lane::Long || sources.is_empty() {
-            return self.pull(value, 0, into, sources);
+            return self.pull_for(Errand::Repair, value, into, sources);
         }
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
-        let (shared, place) = (self.shared.clone(), Place::Alone);
-        let order = pull::Order { shared, id, value, offset: 0, slab: None, lane, place };
+        let (shared, errand, place) = (self.shared.clone(), Errand::Repair, Place::Alone);
+        let order = pull::Order { shared, id, value, offset: 0, slab: None, lane, errand, place };
         let (mut pull, begun) = order.begin(sources);
         pull.bundled = bundle.add(begun, into);
         pull
@@ -485,7 +489,8 @@ impl Transport {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let (shared, place, lane) = (self.shared.clone(), Place::Alone, slab::lane_for(&slab));
         let (bundle, slab) = (bundles.to(sources[0].node, lane), Some(slab::encode(&slab)));
-        let order = pull::Order { shared, id, value, offset: 0, slab, lane, place };
+        let order =
+            pull::Order { shared, id, value, offset: 0, slab, lane, errand: Errand::Fetch, place };
         let (pull, begun) = order.begin(sources);
         bundle.add(begun, into);
         pull

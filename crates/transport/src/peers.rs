@@ -56,6 +56,16 @@ impl Lane {
     }
 }
 
+/// Whom a pull is for. Each has turns of its own with every source, so none can starve another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    Fetch,
+    Backup,
+    Repair,
+    /// Of a long message.
+    Body,
+}
+
 /// One identity of this node, and the connections made under it.
 pub struct Membership {
     pub cluster: ClusterId,
@@ -80,8 +90,9 @@ impl Membership {
         let new = || {
             Arc::new(Pool {
                 closed: self.ended.child_token(),
-                turns: [SHORT_PULLS_AT_ONCE, LONG_STRIPES_AT_ONCE]
-                    .map(|n| Semaphore::new(n).into()),
+                turns: std::array::from_fn(|_| {
+                    [SHORT_PULLS_AT_ONCE, LONG_STRIPES_AT_ONCE].map(|n| Semaphore::new(n).into())
+                }),
                 reversals: Default::default(),
                 path: Arc::default(),
                 ahead: Mutex::default(),
@@ -168,8 +179,8 @@ pub struct Pool {
     pub path: Arc<Path>,
     pub ahead: Mutex<Ahead>,
     pub has_narrow_link: AtomicBool,
-    /// For each lane.
-    turns: [Arc<Semaphore>; 2],
+    /// For each errand and lane.
+    turns: [[Arc<Semaphore>; 2]; 4],
     reversals: [Reversals; 2],
     /// However many pulls a silent peer lets down, it is dialed once at a time for their sake.
     warming: Semaphore,
@@ -269,7 +280,7 @@ impl Pool {
         }
     }
 
-    /// Waits for a turn, sends a request and reads the start of the reply.
+    /// For a trial. Waits for a turn, sends a request and reads the start of the reply.
     pub async fn request(
         self: Arc<Self>,
         shared: &Shared,
@@ -278,7 +289,7 @@ impl Pool {
         (request, slab): (Request, Option<&[u8]>),
         lane: Lane,
     ) -> io::Result<(Connection, Reply)> {
-        self.request_many(shared, membership, peer, &[(request, slab)], lane).await
+        self.request_many(shared, membership, peer, &[(request, slab)], (Errand::Fetch, lane)).await
     }
 
     /// The same for requests that go together. It reads the start of the first one's reply.
@@ -288,10 +299,10 @@ impl Pool {
         membership: &Membership,
         peer: &Peer,
         requests: &[(Request, Option<&[u8]>)],
-        lane: Lane,
+        (errand, lane): (Errand, Lane),
     ) -> io::Result<(Connection, Reply)> {
         let (request, _) = requests[0];
-        let turns = &self.turns[lane as usize];
+        let turns = &self.turns[errand as usize][lane as usize];
         let count = if self.path.through().is_some() { TURNS_ON_A_DETOUR } else { 1 };
         let mut needs_dial = request.needs_new_connection();
         let count = if request.needs_turn() { count } else { 0 };

@@ -18,7 +18,7 @@ use std::{
 };
 
 use moorings_shm::{Room, stripes};
-use moorings_transport::{Event, Pull};
+use moorings_transport::{Errand, Event, Pull};
 use moorings_types::ValueId;
 
 use crate::{
@@ -83,7 +83,7 @@ impl Crowd {
     fn pull(&self, host: usize) -> Pull {
         let Host { store, transport, .. } = &self.hosts[host];
         let into = store.allocate(self.bytes.len() as u64, Room::Fetched).unwrap();
-        transport.pull_in_line(self.value, into, vec![self.sources[host].peer.clone()])
+        transport.pull_for(Errand::Fetch, self.value, into, vec![self.sources[host].peer.clone()])
     }
 
     fn expect_bytes(&self, host: usize) {

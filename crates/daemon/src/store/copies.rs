@@ -18,7 +18,7 @@ use moorings_protocol::{
     wire::Short,
 };
 use moorings_shm::{Blob, BlobMut, Usage, awake_time};
-use moorings_transport::{Bundle, Bundles, Peer, Pull, PullId, Stripes, Transport};
+use moorings_transport::{Bundle, Bundles, Errand, Peer, Pull, PullId, Stripes, Transport};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -243,6 +243,7 @@ impl Copies {
         match self.pulls.get(&value) {
             Some(pull) => {
                 pull.set_sources(peers::among(self.admission.sources_of(value), host));
+                pull.set_errand(errand(value, host));
                 if purpose != Purpose::Repair {
                     pull.hurry();
                 }
@@ -380,6 +381,7 @@ impl Copies {
         host.note_unused_room(capacity.saturating_sub(used).saturating_add(on_disk));
         // A fetch may have taken a repair's pull out of its queue.
         for (&value, pull) in &self.pulls {
+            pull.set_errand(errand(value, host));
             if pull.quiet_for() >= STALLED_PULL {
                 host.node_mut().into_iter().for_each(|node| node.stalled(value));
             }
@@ -444,19 +446,25 @@ impl Copies {
     ) {
         let (purpose, size) = self.admission.wanted(value).expect("it has just been admitted");
         let peers = peers::among(self.admission.sources_of(value), host);
-        let pull = match purpose {
-            Purpose::Fetch | Purpose::Prefetch => self.transport.pull_in_line(value, room, peers),
-            Purpose::Backup => self.transport.pull_at_head(value, room, peers),
-            Purpose::Repair => match bundle {
-                Some(bundle) => self.transport.pull_in(bundle, value, room, peers),
-                None => self.transport.pull(value, 0, room, peers),
-            },
+        let pull = match bundle {
+            Some(bundle) => self.transport.pull_in(bundle, value, room, peers),
+            None => self.transport.pull_for(errand(value, host), value, room, peers),
         };
         self.pulled_by.insert(pull.id(), value);
         self.pulls.insert(value, pull);
         if purpose == Purpose::Backup && size >= LEAST_REPORTED_BYTES {
             self.backups.push((value, Instant::now()));
         }
+    }
+}
+
+/// A copy that this host is to keep never waits among the fetches, even if a worker wants it too.
+fn errand(value: ValueId, host: &Host) -> Errand {
+    match host.node().and_then(|node| node.kept_for(value)) {
+        Some(Purpose::Repair) => Errand::Repair,
+        Some(_) => Errand::Backup,
+        None if host.node().is_some_and(|node| node.is_body(value)) => Errand::Body,
+        None => Errand::Fetch,
     }
 }
 

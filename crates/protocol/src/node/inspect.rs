@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Description, Node};
 use crate::{
-    Handle, Holder, LocalHold, NodeId, TicketId, ValueId, placement::copies::keepers_to_ask,
+    Handle, Holder, LocalHold, NodeId, Purpose, TicketId, ValueId,
+    placement::copies::keepers_to_ask,
 };
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.
@@ -135,6 +136,11 @@ impl Node {
     /// that its replacement will. So it must not be evicted for a repair of its own group.
     pub fn awaits_replacement(&self, value: ValueId) -> bool {
         self.copies.awaits_replacement(value)
+    }
+
+    /// Why this host is to keep a value whose bytes have yet to come.
+    pub fn kept_for(&self, value: ValueId) -> Option<Purpose> {
+        self.copies.kept_for(value)
     }
 
     /// Whether this host's copy is a long body. It may be the only one.

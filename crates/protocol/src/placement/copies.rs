@@ -522,6 +522,13 @@ impl Copies {
         copy.is_some_and(|copy| copy.keeping == Keeping::Kept && copy.size == handle.size)
     }
 
+    pub fn kept_for(&self, value: ValueId) -> Option<Purpose> {
+        match self.copies.get(&value)?.keeping {
+            Keeping::Awaited(purpose) => Some(purpose),
+            Keeping::No | Keeping::Kept => None,
+        }
+    }
+
     pub fn is_body(&self, value: ValueId) -> bool {
         self.host_for_body(value).is_some()
     }

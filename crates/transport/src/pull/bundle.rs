@@ -125,7 +125,8 @@ async fn receive_all(
     }));
     let membership = shared.membership().ok_or(io::ErrorKind::ConnectionAborted)?;
     let pool = membership.pool(source.node);
-    let asking = pool.request_many(shared, &membership, source, &requests, pulls[0].order.lane);
+    let Order { errand, lane, .. } = pulls[0].order;
+    let asking = pool.request_many(shared, &membership, source, &requests, (errand, lane));
     let (mut connection, first) = timeout(patience, asking).await??;
     let mut first = Some(first);
     connection.channel.reads_ahead = true;

@@ -36,7 +36,7 @@ use crate::{
     crew::{Job, Seat},
     lock,
     pace::{Role, Stopwatch},
-    peers::{Connection, Lane, MOST_PATIENCE, Membership, Pool},
+    peers::{Connection, Errand, Lane, MOST_PATIENCE, Membership, Pool},
     socket::STALL_LIMIT,
     wire::{Reply, Request, Route},
 };
@@ -70,6 +70,7 @@ struct Progress {
     /// The one source whose line they may join. With a place in two, a pull could wait for itself.
     line_of: Option<NodeId>,
     has_advanced: bool,
+    errand: Errand,
 }
 
 impl Progress {
@@ -126,6 +127,13 @@ impl Pull {
         }
     }
 
+    /// For a pull that has come to serve another. If it still waits, it waits for one of those turns.
+    pub fn set_errand(&self, errand: Errand) {
+        if std::mem::replace(&mut lock(&self.progress).errand, errand) != errand {
+            self.sources.send_modify(|_| ());
+        }
+    }
+
     /// Replaces the sources. If the list differs, the wait between rounds is cut short.
     pub fn set_sources(&self, sources: Vec<Peer>) {
         if *self.sources.borrow() != sources {
@@ -153,6 +161,7 @@ pub struct Order {
     /// Encoded. If there is one, the bytes are its own and not the whole value's.
     pub slab: Option<Arc<[u8]>>,
     pub lane: Lane,
+    pub errand: Errand,
     pub place: Place,
 }
 
@@ -207,6 +216,7 @@ impl Order {
             lap_bytes: 0,
             line_of: None,
             has_advanced: false,
+            errand: self.errand,
         }));
         let pull = Pull {
             id: self.id,
@@ -491,11 +501,11 @@ impl Race {
         let slab = self.order.slab.clone();
         let route = slab.as_ref().map_or(route, |slab| Route::Slab(slab.len() as u16));
         let request = Request { value: self.order.value, offset, len, route };
-        let (shared, lane) = (self.order.shared.clone(), self.order.lane);
+        let (shared, turns) = (self.order.shared.clone(), (self.order.errand, self.order.lane));
         self.replies.push(Box::pin(async move {
             let pool = membership.pool(peer.node);
-            let request = (request, slab.as_deref());
-            (peer.node, pool.request(&shared, &membership, &peer, request, lane).await)
+            let requests = [(request, slab.as_deref())];
+            (peer.node, pool.request_many(&shared, &membership, &peer, &requests, turns).await)
         }));
     }
 
@@ -594,7 +604,9 @@ impl Race {
                 || self.sources.iter().filter(kept).any(|peer| peer.node == node)
         };
         self.incoming.take_if(|reply| !listed(reply.source));
-        if !self.awaited.iter().all(|&node| listed(node)) {
+        let errand = lock(&self.progress).errand;
+        if errand != self.order.errand || !self.awaited.iter().all(|&node| listed(node)) {
+            self.order.errand = errand;
             self.replies.clear();
             self.awaited.clear();
         }

@@ -8,7 +8,7 @@ use moorings_shm::{
     Blob, Room, Store,
     sums::{self, PIECE_BYTES, Sum},
 };
-use moorings_transport::{Config, Event, Peer, Pull, Transport};
+use moorings_transport::{Config, Errand, Event, Peer, Pull, Transport};
 use moorings_types::{ClusterId, GroupId, NodeId, ValueId};
 
 pub const CLUSTER: ClusterId = ClusterId(u64::MAX);
@@ -70,6 +70,11 @@ impl Host {
     pub fn pull(&self, value: ValueId, offset: usize, len: usize, sources: &[Peer]) -> Pull {
         let into = self.store.allocate(len as u64, Room::Fetched).unwrap();
         self.transport.pull(value, offset as u64, into, sources.to_vec())
+    }
+
+    pub fn pull_for(&self, errand: Errand, value: ValueId, len: usize, source: &Peer) -> Pull {
+        let into = self.store.allocate(len as u64, Room::Fetched).unwrap();
+        self.transport.pull_for(errand, value, into, vec![source.clone()])
     }
 
     pub fn event(&self) -> Event {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use moorings_shm::Room;
-use moorings_transport::{Event, Peer};
+use moorings_transport::{Errand, Event, Peer};
 use moorings_types::NodeId;
 use tokio::sync::watch;
 
@@ -324,6 +324,45 @@ fn a_stalled_puller_does_not_keep_a_withdrawn_value() {
     source.transport.withdraw(id);
     assert!(source.store.usage().used > 0);
     eventually(|| source.store.usage().used == 0);
+}
+
+/// Gives pulls that take all of this errand's turns with the source, and never end.
+fn take_every_turn(puller: &Host, errand: Errand, len: usize, source: &Host) -> impl Sized {
+    let (id, bytes) = value(2, len);
+    source.publish(id, &bytes);
+    let lane = Lane {
+        hold_at: 1000.into(),
+        counts_by_connection: true,
+        holds_each: true,
+        ..Lane::default()
+    };
+    let proxy = Proxy::on_replies(source.peer(), lane);
+    let pull = |_| puller.pull_for(errand, id, len, &proxy.peer);
+    // Each is given up after some seconds, and then waits again ahead of any that came later.
+    let pulls: Vec<_> = (0..if len > MIB { 170 } else { 400 }).map(pull).collect();
+    eventually(|| proxy.replies.held.load(SeqCst) >= 8);
+    (pulls, proxy)
+}
+
+#[test_fork::test]
+fn a_backlog_of_one_errand_holds_up_no_other() {
+    const ERRANDS: [Errand; 4] = [Errand::Fetch, Errand::Backup, Errand::Repair, Errand::Body];
+    for (busy, len) in ERRANDS.into_iter().zip([MIB, 5 * MIB, 5 * MIB, MIB]) {
+        let ([puller, source, _], id, bytes) = three_hosts(len);
+        let _backlog = take_every_turn(&puller, busy, len, &source);
+        for errand in ERRANDS.into_iter().filter(|errand| *errand != busy) {
+            puller.expect_bytes(puller.pull_for(errand, id, len, &source.peer()), &bytes);
+        }
+    }
+}
+
+#[test_fork::test]
+fn a_fetch_that_becomes_a_repair_leaves_the_fetches_backlog() {
+    let ([puller, source, _], id, bytes) = three_hosts(MIB);
+    let _backlog = take_every_turn(&puller, Errand::Fetch, MIB, &source);
+    let pull = puller.pull_for(Errand::Fetch, id, MIB, &source.peer());
+    pull.set_errand(Errand::Repair);
+    puller.expect_bytes(pull, &bytes);
 }
 
 #[test_fork::test]

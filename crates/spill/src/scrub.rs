@@ -23,7 +23,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(4);
 const CHECK_FAILED_EVERY: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// The rest of the disk's time is for real work. A short read counts as a longer one.
+/// The rest of the disk's time is for real work. A short read counts as a longer one. Damage seldom
+/// comes alone, so after a find there is no such limit until every copy has been read again.
 const MOST_BYTES_PER_S: f64 = 64e6;
 const LEAST_COUNTED_BYTES: usize = 64 << 10;
 
@@ -35,6 +36,8 @@ const MOST_HUNG_READS: usize = 32;
 pub(crate) enum Errand {
     Written(Weak<Spilled>),
     Failed(Weak<Spilled>),
+    /// Some copy has turned out to be bad, whoever was reading it.
+    Hurry,
 }
 
 /// Copies, each with when it is due.
@@ -54,8 +57,8 @@ impl Round {
         self.line.push_back((awake_time() + after, copy));
     }
 
-    fn pop_due(&mut self) -> Option<Weak<Spilled>> {
-        while self.line.front()?.0 <= awake_time() {
+    fn pop_due(&mut self, by: Duration) -> Option<Weak<Spilled>> {
+        while self.line.front()?.0 <= by {
             let (_, copy) = self.line.pop_front()?;
             if copy.strong_count() > 0 {
                 return Some(copy);
@@ -69,6 +72,8 @@ impl Round {
 struct Scrub {
     all: Round,
     failed: Round,
+    /// When the last of those is due that have not been read since the latest find.
+    hurry_through: Duration,
     reader: Option<Reader>,
     /// Spent on copies that turned out to be bad, since one was last found sound.
     in_vain: Duration,
@@ -82,6 +87,7 @@ pub(crate) fn start(is_out: Arc<AtomicBool>) -> io::Result<mpsc::Sender<Errand>>
             match errands.try_recv() {
                 Ok(Errand::Written(copy)) => scrub.all.push(copy, CHECK_EVERY),
                 Ok(Errand::Failed(copy)) => scrub.failed.push(copy, CHECK_FAILED_EVERY),
+                Ok(Errand::Hurry) => scrub.hurry_through = awake_time() + CHECK_EVERY,
                 Err(mpsc::TryRecvError::Empty) => scrub.take_turn(),
                 Err(mpsc::TryRecvError::Disconnected) => return,
             }
@@ -93,22 +99,25 @@ pub(crate) fn start(is_out: Arc<AtomicBool>) -> io::Result<mpsc::Sender<Errand>>
 
 impl Scrub {
     fn take_turn(&mut self) {
-        let (failed, next) = (self.failed.pop_due(), self.all.pop_due());
+        let now = awake_time();
+        let failed = self.failed.pop_due(now);
+        let hurried = self.all.pop_due(self.hurry_through);
+        let (is_hurried, next) = (hurried.is_some(), hurried.or_else(|| self.all.pop_due(now)));
         if failed.is_none() && next.is_none() {
             // Each copy has had its own verdict.
             self.in_vain = Duration::ZERO;
             thread::sleep(LOOK_EVERY);
         }
         if let Some(copy) = failed {
-            match self.is_sound(&copy) {
+            match self.is_sound(&copy, false) {
                 true => copy.upgrade().into_iter().for_each(|copy| copy.note_recovery()),
                 false => self.failed.push(copy, CHECK_FAILED_EVERY),
             }
         }
         if let Some(copy) = next {
-            let (began, is_trusted) =
-                (awake_time(), copy.upgrade().is_some_and(|it| !it.has_failed()));
-            if is_trusted && !self.is_sound(&copy) && copy.strong_count() > 0 {
+            let began = awake_time();
+            let is_trusted = copy.upgrade().is_some_and(|it| !it.has_failed() && !it.is_damaged());
+            if is_trusted && !self.is_sound(&copy, is_hurried) && copy.strong_count() > 0 {
                 self.in_vain += awake_time().saturating_sub(began).min(HUNG_AFTER);
             }
             self.all.push(copy, CHECK_EVERY);
@@ -116,9 +125,10 @@ impl Scrub {
     }
 
     /// It holds the copy for one chunk at a time, so that a dropped one soon leaves the disk.
-    fn is_sound(&mut self, copy: &Weak<Spilled>) -> bool {
+    fn is_sound(&mut self, copy: &Weak<Spilled>, is_hurried: bool) -> bool {
         let Some(size) = copy.upgrade().map(|copy| copy.size() as usize) else { return false };
         let counted = size.clamp(LEAST_COUNTED_BYTES, CHUNK_BYTES);
+        let counted = if is_hurried { 0 } else { counted };
         let pause = Duration::from_secs_f64(counted as f64 / MOST_BYTES_PER_S);
         let is_sound = (0..size.div_ceil(CHUNK_BYTES)).all(|index| {
             let began = awake_time();

@@ -238,8 +238,9 @@ impl Spilled {
             None if !self.is_damaged.swap(true, Relaxed) => {
                 warn!("the spilled copy of {value} is damaged: it does not match its checksum");
             }
-            _ => {}
+            _ => return,
         }
+        _ = self.home.scrub.send(Errand::Hurry);
     }
 }
 

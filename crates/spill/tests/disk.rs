@@ -98,6 +98,30 @@ fn one_changed_bit_condemns_its_copy_and_no_other() {
     assert!(read(&second, &whole, 0).unwrap() == blob.as_slice());
 }
 
+/// A copy is first due to be checked 4 s after it was written, so only a hurry finds it sooner.
+#[test]
+fn after_one_find_every_other_copy_is_checked_at_once() {
+    let is_found_before_it_is_due = |_| {
+        let (directory, (found, damage)) = (directory(), mpsc::channel());
+        let on_change = move |value| _ = found.send(value);
+        let disk = Disk::open(directory.path(), BAD_BLOCK_AFTER, on_change).unwrap();
+        let (blob, began) = (blob(MIB), Instant::now());
+        let [first, sound, last] = [(); 3].map(|()| spill(&disk, &blob));
+        let file = File::options().write(true).open(&open_files_in(directory.path())[0]).unwrap();
+        for start in [0, 2 * MIB] {
+            file.write_all_at(&[blob.as_slice()[0] ^ 1], start).unwrap();
+        }
+        assert_eq!(read(&first, &Slab::range(0..1), 0), Err(ReadError::Damaged));
+        while !last.is_damaged() {
+            damage.recv_timeout(Duration::from_secs(60)).unwrap();
+        }
+        assert!(!sound.is_damaged());
+        began.elapsed() < Duration::from_secs(4)
+    };
+    // A busy machine can make one try late, and nothing but a hurry can make one early.
+    assert!((0..10).any(is_found_before_it_is_due));
+}
+
 #[test]
 fn a_copy_has_no_name_and_its_room_comes_back_when_it_is_dropped() {
     let directory = directory();

@@ -6,7 +6,7 @@ use std::{
 };
 
 use moorings_shm::Room;
-use moorings_transport::{Errand, Event, Peer};
+use moorings_transport::{Errand, Event, Peer, Pull};
 use moorings_types::NodeId;
 use tokio::sync::watch;
 
@@ -344,6 +344,12 @@ fn take_every_turn(puller: &Host, errand: Errand, len: usize, source: &Host) -> 
     (pulls, proxy)
 }
 
+/// Its blob is shared, since it is on offer to other hosts.
+fn expect_beside_a_backlog(puller: &Host, pull: Pull, expected: &[u8]) {
+    let Event::Pulled { pull: id, blob } = puller.event() else { panic!("another event came") };
+    assert!(id == pull.id() && blob.as_slice() == expected);
+}
+
 #[test_fork::test]
 fn a_backlog_of_one_errand_holds_up_no_other() {
     const ERRANDS: [Errand; 4] = [Errand::Fetch, Errand::Backup, Errand::Repair, Errand::Body];
@@ -351,7 +357,11 @@ fn a_backlog_of_one_errand_holds_up_no_other() {
         let ([puller, source, _], id, bytes) = three_hosts(len);
         let _backlog = take_every_turn(&puller, busy, len, &source);
         for errand in ERRANDS.into_iter().filter(|errand| *errand != busy) {
-            puller.expect_bytes(puller.pull_for(errand, id, len, &source.peer()), &bytes);
+            expect_beside_a_backlog(
+                &puller,
+                puller.pull_for(errand, id, len, &source.peer()),
+                &bytes,
+            );
         }
     }
 }
@@ -362,7 +372,7 @@ fn a_fetch_that_becomes_a_repair_leaves_the_fetches_backlog() {
     let _backlog = take_every_turn(&puller, Errand::Fetch, MIB, &source);
     let pull = puller.pull_for(Errand::Fetch, id, MIB, &source.peer());
     pull.set_errand(Errand::Repair);
-    puller.expect_bytes(pull, &bytes);
+    expect_beside_a_backlog(&puller, pull, &bytes);
 }
 
 #[test_fork::test]

@@ -5,6 +5,7 @@ import threading
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from scipy import sparse
 
 from support import ROOT, copied_bytes, demand, installed_tool, script
@@ -172,3 +173,12 @@ def test_training_goes_on_unchanged_from_a_checkpoint_in_channels_last(start, co
     words = [python, "-c", CHANNELS_LAST, address, "channels_last"]
     unbroken, restored = map(float, subprocess.check_output(words).split())
     demand(restored == unbroken, f"the loss is {restored}, and not {unbroken}")
+
+
+@pytest.mark.parametrize("parameters", [{}, {"mu": 15, "sigma": 2}])
+def test_a_normal_distribution_of_scipys_keeps_its_class_and_its_numbers(a, parameters):
+    from scipy import stats
+
+    prior = stats.Normal(**parameters)
+    for got in a.put(prior).fetch(), a.loads(a.dumps([prior]))[0]:
+        assert (type(got), got.mean(), got.cdf(14)) == (type(prior), prior.mean(), prior.cdf(14))

@@ -348,7 +348,23 @@ def open_zarr(folder, **options):
     return xr.open_zarr(folder / "step.zarr", consolidated=False, **options)
 
 
+class OwnAdapter(xr.core.indexing.ExplicitlyIndexedNDArrayMixin):
+    """As a library has that reads files by itself, and is no backend of xarray's."""
+
+    def __init__(self, path):
+        self.path, self.array = path, np.zeros(SST.shape)
+
+    def get_duck_array(self):
+        return np.load(self.path)
+
+    def __getitem__(self, key):
+        return self.get_duck_array()[key.tuple]
+
+
 OPENERS = {
+    "another library's": lambda folder: xr.Dataset(
+        {"sst": (("t", "x"), OwnAdapter(folder / "step.npy"))}
+    ),
     "a dataset": open_netcdf,
     "an array": lambda folder: open_netcdf(folder).sst,
     "a variable": lambda folder: open_netcdf(folder, cache=False).sst.variable,

@@ -29,6 +29,14 @@ REFUSED = {
     ("dask.bag", "Bag"): "bag.compute()",
     ("dask.bag", "Item"): "item.compute()",
 }
+# What a variable of xarray's may end in, and not be read. Dask's array has its own reducer.
+NEED_NO_READING = (
+    ("numpy", "ndarray"),
+    ("xarray.core.indexing", "PandasIndexingAdapter"),
+    ("xarray.core.indexing", "CoordinateTransformIndexingAdapter"),
+    ("moorings.xarray", "StoredArray"),
+    ("dask.array", "Array"),
+)
 # Dask names a layer of its graph for what made it.
 STORED_LAYER, SELECTING_LAYERS = "moorings-", ("getitem-", "transpose-")
 
@@ -85,16 +93,13 @@ def refuse(value: Any) -> Any:
 
 
 def reduce_variable(variable: Any) -> Any:
-    """Its array is a chain of wrappers that select and decode, which may end in a file."""
-    array, backend = variable._data, loaded("xarray.backends", "BackendArray")
-    wrapper = loaded("xarray.core.indexing", "ExplicitlyIndexed")
-    while isinstance(array, wrapper) and not isinstance(array, backend):
+    """Its array is a chain of wrappers that select and decode, which may end in anything."""
+    array, wrapper = variable._data, loaded("xarray.core.indexing", "ExplicitlyIndexed")
+    while not any(isinstance(array, loaded(*name)) for name in NEED_NO_READING):
+        if not isinstance(array, wrapper) or package_of(type(array)) not in ("xarray", "moorings"):
+            return variable.copy(deep=False).load().__reduce_ex__(5)
         array = getattr(array, "array", None)
-    if not isinstance(array, backend) or isinstance(
-        array, loaded("moorings.xarray", "StoredArray")
-    ):
-        return NotImplemented
-    return variable.copy(deep=False).load().__reduce_ex__(5)
+    return NotImplemented
 
 
 def reduce_without_file(labelled: Any) -> Any:

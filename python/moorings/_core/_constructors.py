@@ -8,6 +8,7 @@ import copyreg
 from types import FunctionType
 from typing import Any
 
+from .._foreign import loaded
 from ..errors import Refused
 from . import _signals
 
@@ -27,6 +28,9 @@ def may_misfit(cls: Any) -> bool:
 
 def reduce(value: Any) -> Any:
     reduced = value.__reduce_ex__(5)
+    # With no arguments, its `__new__` makes a `StandardNormal`.
+    if isinstance(value, loaded("scipy.stats", "Normal")) and reduced[:2] == (_NEW, (type(value),)):
+        return object.__new__, *reduced[1:]
     if misfit := misfit_in(reduced):
         raise Refused(
             f"no reader could unpickle this {type(value).__name__}, as its pickle's arguments do "

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, Self
 from . import _foreign, _native
 from ._core import _dtype_codes, _elements, _parts, _slabs, _values
 from ._core._fill_values import element as element
+from ._pools import _queues
 from ._worker import _real
 from .errors import Refused
 
@@ -138,6 +139,8 @@ class GlobalArray:
 
     def drop(self) -> None:
         """Drops every tile's handle. Doing so again does nothing."""
+        if self._step:
+            _queues.hold_fields()
         self._step = None
         for handle in self._handles:
             handle.drop()

@@ -81,6 +81,31 @@ def test_handles_in_a_stalled_queue_outlast_their_end_and_no_others_do(a, b, sta
     await_empty(b)
 
 
+FIELD_ENDINGS = {
+    "done": lambda worker, reader, item: item.done(),
+    "drop": lambda worker, reader, item: (item.body["sst"].drop(), item.done()),
+    "give back": lambda worker, reader, item: item.give_back(),
+    "the reader's close": lambda worker, reader, item: reader.close(),
+    "the worker's close": lambda worker, reader, item: worker.close(),
+}
+
+
+@pytest.mark.parametrize("ending", FIELD_ENDINGS)
+def test_a_field_of_a_step_in_a_stalled_queue_outlasts_its_loan(a, b, stalled, ending):
+    with moorings.Team(b, [b.id]).writer("steps", cursors=["c"]) as out:
+        out.write({"sst": moorings.Tile(noise(SIZE, 1), 0, SIZE)})
+    reader = a.reader("steps", cursor="c")
+    item = reader.read(timeout=SECONDS)
+    stalled.put(item.body["sst"])
+    FIELD_ENDINGS[ending](a, reader, item)
+    b.unpublish("steps")
+    stalled.get(timeout=SECONDS)
+    with stalled.get(timeout=SECONDS) as field:
+        assert np.array_equal(field[...], noise(SIZE, 1))
+    del item, reader
+    await_empty(b)
+
+
 def test_a_name_is_free_after_a_close_though_a_handle_waits(cluster, connect, a, stalled):
     stalled.put(a.put(noise(SIZE, 1)))
     a.close()

@@ -6,6 +6,7 @@ import operator
 from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self
 
 from .. import _native
+from .._foreign import loaded
 from ..errors import Refused
 
 if TYPE_CHECKING:
@@ -129,12 +130,18 @@ class AsyncWriter(_Writer):
             self._native.abort()
 
 
+def _hold_queued_fields(is_repeatable: bool) -> None:
+    from .._pools import _queues  # That imports this module, by way of the worker's.
+
+    _queues.hold_fields(is_repeatable=is_repeatable)
+
+
 class _Item(_Local):
     _is_async = False
 
     def __init__(self, native: _native.StreamItem) -> None:
         self._native = native
-        self._body = _ABSENT
+        self._body, self._has_fields = _ABSENT, False
 
     @property
     def number(self) -> int:
@@ -159,12 +166,21 @@ class _Item(_Local):
     def body(self) -> Any:
         """What was appended. One that can't be loaded raises here, and not in `read`."""
         if self._body is _ABSENT:
-            self._body = self._native.body(self._is_async)
+            body = self._native.body(self._is_async)
+            # A step's fields come before its other values.
+            first = next(iter(body.values()), None) if type(body) is dict else None
+            is_array = type(first) is loaded("moorings._global_array", "GlobalArray")
+            self._body, self._has_fields = body, is_array
         return self._body
 
     def give_back(self) -> None:
         """Lets any reader of the cursor have it again. It does nothing after `done`."""
+        self._before_the_end(is_repeatable=False)
         self._native.give_back()
+
+    def _before_the_end(self, *, is_repeatable: bool) -> None:
+        if self._has_fields:
+            _hold_queued_fields(is_repeatable)
 
     def __repr__(self) -> str:
         return f"<Item {self.number}, step {self.step}, attempt {self.attempt}>"
@@ -175,6 +191,7 @@ class Item(_Item):
 
     def done(self, *, state: object = _ABSENT, timeout: float | None = None) -> None:
         """Ends the loan for good, and stores any `state` in the same step. It can be repeated."""
+        self._before_the_end(is_repeatable=True)
         self._native.done(None if state is _ABSENT else (state,), (timeout, False))
 
     def __enter__(self) -> Self:
@@ -198,6 +215,7 @@ class AsyncItem(_Item):
 
     async def done(self, *, state: object = _ABSENT, timeout: float | None = None) -> None:
         """Ends the loan for good, and stores any `state` in the same step. It can be repeated."""
+        self._before_the_end(is_repeatable=True)
         await self._run(self._native.done(None if state is _ABSENT else (state,), (timeout, True)))
 
     async def __aenter__(self) -> Self:
@@ -237,6 +255,7 @@ class Reader(_Reader):
 
     def close(self, *, timeout: float | None = None) -> None:
         """Gives back all that it has."""
+        _hold_queued_fields(is_repeatable=True)
         self._native.close((timeout, False))
 
     def __iter__(self) -> Self:
@@ -271,6 +290,7 @@ class AsyncReader(_Reader):
 
     async def close(self, *, timeout: float | None = None) -> None:
         """Gives back all that it has."""
+        _hold_queued_fields(is_repeatable=True)
         await self._run(self._native.close((timeout, True)))
 
     def __aiter__(self) -> Self:

@@ -90,10 +90,24 @@ def before_drop(handle: Handle) -> None:
             keep(handle, handle.__copy__())
 
 
+def hold_fields(*, is_repeatable: bool = False) -> None:
+    """Before a loan ends. A field of a team's step has no handles until it needs them."""
+    fields = sys.modules.get("moorings._global_array")
+    if not fields or not _waiting.may_have_items():
+        return
+    for field in _waiting.handles(fields.GlobalArray):
+        try:
+            field._held()
+        except Error as error:
+            if is_repeatable and isinstance(error, Timeout | Unavailable):
+                raise
+
+
 def before_close(worker: Worker) -> bool:
     """Says whether it sees to the worker's leaving, which a fault may put off beyond the call."""
     if not _waiting.may_have_items() or not worker.alive:
         return False
+    hold_fields()
     pairs = []
     for handle in {id(it): it for it in _waiting.handles()}.values():
         with contextlib.suppress(Error):

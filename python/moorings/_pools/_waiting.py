@@ -100,18 +100,18 @@ def _tasks_of(thread: Any) -> dict[int, Any]:
     return thread.pending_work_items if is_executors_manager(thread) else {}
 
 
-def handles() -> list[Any]:
+def handles(kinds: Any = Handle | StandIn) -> list[Any]:
     """It follows references as the garbage collector does, and so runs none of the items' code."""
     while (objects := _waiting_items()) is None:
         time.sleep(_POLL_SECONDS)
-    found = _handles_in(objects) + _initializers.handles()
+    found = _reached_from(objects) + _initializers.handles()
     for thread in threading.enumerate():
         for job in _unsent_jobs(thread):
-            found += _handles_in(*_rest_of(job))
-    return found
+            found += _reached_from(*_rest_of(job))
+    return [it for it in found if issubclass(type(it), kinds)]
 
 
-def _handles_in(objects: list[Any], chunk: int | None = None) -> list[Any]:
+def _reached_from(objects: list[Any], chunk: int | None = None) -> list[Any]:
     """With `chunk`, what an iterator gave before its last so many does not count."""
     numpy = sys.modules.get("numpy")
     seen: dict[int, Any] = {}
@@ -128,7 +128,7 @@ def _handles_in(objects: list[Any], chunk: int | None = None) -> list[Any]:
             for kind in (numpy.ndarray, numpy.void) if numpy else ():
                 if issubclass(type(found), kind) and found.dtype.hasobject:
                     objects.append(kind.tolist(found))
-    return [it for it in seen.values() if issubclass(type(it), Handle | StandIn)]
+    return list(seen.values())
 
 
 def _rest_of_iterator(found: Any, chunk: int) -> list[Any]:

@@ -109,6 +109,19 @@ def test_the_first_samples_can_be_pasted_at_pythons_prompt(cluster, python):
     assert done.stdout == "(720, 1440) float64 8294400\n999999.0\n"
 
 
+def test_the_guides_work_queue_keeps_an_item_that_has_had_too_many_attempts(a, b):
+    blocks = BLOCK.finditer((ROOT / "docs/guide/streams.md").read_text())
+    (sample,) = [block["code"] for block in blocks if "item.attempt" in block["code"]]
+    with a.writer("samples", keep=1000, cursors=["train"], end=False) as out:
+        out.append(a.put(np.arange(42)))
+    with b.reader("samples", cursor="train") as reader:
+        for _ in range(3):
+            reader.read(timeout=SECONDS).give_back()
+    exec(sample, {"model": a, "analysis": b, "np": np})
+    kept = b.reader("set-aside", cursor="review").read(timeout=SECONDS)
+    assert len(kept.body.fetch()) == 42
+
+
 def test_a_wrong_sample_is_caught_at_its_line(start, tmp_path, capfd):
     page = "```python\nx = 1\n```\n<!-- test: fragment -->\n```python\nx = y\n```\n"
     fragment, script = samples("page.md", page + "```python\nassert x == 2\n```\n")

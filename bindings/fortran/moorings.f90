@@ -42,6 +42,8 @@ module moorings
     integer(c_intptr_t) :: start = 0, element_bytes = 0, strides(max_rank) = 0
     integer :: rank = 0
     integer(c_int64_t) :: extents(max_rank) = 1
+    !> It is a component, and the compiler has described the array that it is a component of.
+    logical :: is_of_parents = .false.
   end type
 
   !> The id of a worker, or of a handle's value.
@@ -522,12 +524,21 @@ contains
     call report(status, stat)
   end subroutine
 
+  !> For transpose(cells%salt), gfortran 12 passes the descriptor of `cells` with its axes swapped.
+  !> That shows only where the type is assumed, since the descriptor is then passed on as it is.
+  integer(c_size_t) function described_bytes(array)
+    type(*), intent(in), target :: array(..)
+    described_bytes = c_described_bytes(array)
+  end function
+
+  !> Its first length is -2 if the elements can't be found, for the library to refuse on every rank.
   pure type(layout_t) function layout_of(elements, dtype) result(layout)
     type(elements_t), intent(in) :: elements
     integer(c_int), intent(in) :: dtype
 
     layout = layout_t(dtype, order_fortran, elements%rank, 0)
     layout%shape(:layout%rank) = max(elements%extents(:layout%rank), 0_c_int64_t)
+    if (elements%is_of_parents) layout%shape(1) = -2
   end function
 
   subroutine fetch_into(handle, elements, dtype, timeout, stat)

@@ -126,6 +126,11 @@ interface
     integer(c_ptrdiff_t), intent(in) :: subscripts(*)
   end function
 
+  integer(c_size_t) function c_described_bytes(array) bind(c, name="moorings_described_bytes")
+    import
+    type(*), intent(in), target :: array(..)
+  end function
+
   integer(c_int) function c_connect(address, name, timeout, worker) &
       bind(c, name="moorings_connect")
     import

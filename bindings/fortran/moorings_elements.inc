@@ -11,6 +11,7 @@ elements%extents(:rank(array)) = shape(array, c_int64_t)
 if (all(elements%extents > 0)) then
   subscripts = 0
   elements%start = c_address(array, subscripts)
+  if (rank(array) == 2) elements%is_of_parents = described_bytes(array) /= elements%element_bytes
   do axis = 1, rank(array)
     if (elements%extents(axis) == 1) cycle
     subscripts(axis) = 1

@@ -82,11 +82,12 @@ interface
     real(c_double), value :: value
   end function
 
-  integer(c_int) function c_write_text(writer, name, value) &
-      bind(c, name="moorings_write_text")
+  integer(c_int) function c_write_text(writer, name, value, length) &
+      bind(c, name="moorings_write_characters")
     import
     type(moorings_writer), value :: writer
     character(kind=c_char), intent(in) :: name(*), value(*)
+    integer(c_size_t), value :: length
   end function
 
   integer(c_int) function c_end_step(writer, site, timeout) &

@@ -80,7 +80,8 @@
     character(*), intent(in) :: name
     character(*), intent(in) :: value
     integer, intent(out), optional :: stat
-    call report(c_write_text(writer, trim(name) // c_null_char, value // c_null_char), stat)
+    call report(c_write_text(writer, trim(name) // c_null_char, value, len(value, c_size_t)), &
+      stat)
   end subroutine
 
   !> The names of the fields of an item that is a team's step.

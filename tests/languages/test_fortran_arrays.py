@@ -1,5 +1,6 @@
 """Every form of array that Fortran has gives the elements that NumPy says it should."""
 
+import contextlib
 import itertools
 import os
 import subprocess
@@ -250,6 +251,47 @@ def test_a_message_has_the_handles_that_a_pointer_finds_in_components(run, a):
         ]
     )
     assert [int(each.fetch()) for each in a.recv(timeout=60).body[1]] == [2, 3, 4]
+
+
+def test_the_transpose_of_a_component_is_refused_or_right_and_never_another_component(run, a):
+    forms = ["transpose(cells%sst)", "transpose(any_cells%sst)", "(transpose(cells%sst))"]
+    run(
+        f"""call moorings_put(worker, {form}, handle, stat=stat)
+        if (stat == 0) call moorings_send(worker, "a", handle)
+        if (stat /= 0) call moorings_send(worker, "a", text=moorings_last_error())"""
+        for form in forms
+    )
+    for form in forms:
+        if isinstance(got := a.recv(timeout=60).body, moorings.Handle):
+            assert np.array_equal(got, A.T), form
+        else:
+            assert "in parentheses" in str(got) and form != forms[-1]
+
+
+def test_a_field_that_is_a_components_transpose_is_refused_and_a_text_keeps_its_zeros(run, a):
+    run(
+        [
+            """block
+              type(moorings_ranks) :: team
+              type(moorings_writer) :: out
+              call moorings_team_join(worker, "model", 0, 1, team)
+              call moorings_open_team_writer(team, "steps", out, cursors=["c"])
+              call moorings_begin_step(out)
+              call moorings_write_value(out, "date", "a" // achar(0) // "b" // achar(0))
+              call moorings_end_step(out)
+              call moorings_flush_writer(out)
+              call moorings_begin_step(out)
+              call moorings_write_field(out, "sst", transpose(cells%sst), [1, 1], [5, 6], stat=stat)
+              if (stat == 0) call moorings_end_step(out)
+              call moorings_close_writer(out, stat=stat)
+            end block"""
+        ]
+    )
+    with a.reader("steps", cursor="c") as reader:
+        with reader.read(timeout=60) as item:
+            assert item.body == {"date": "a\0b\0"}
+        with contextlib.suppress(moorings.PeerGone):
+            assert all(np.array_equal(item.body["sst"][...], A.T) for item in reader)
 
 
 def test_an_array_of_unknown_size_is_refused_and_never_taken_for_empty(run):
@@ -550,6 +592,55 @@ def test_fortran_reads_a_field_of_a_teams_step(tools, cluster, a, tmp_path):
     (source := tmp_path / "main.f90").write_text(READER)
     program = tools.compile_fortran(source, tmp_path, flags=["-O0"])
     assert tools.run(program, node=cluster.nodes[1]).split() == ["2", "4", "8", "10"]
+
+
+FIELD_READER = """
+program main
+  use moorings
+  type(moorings_worker) :: worker
+  type(moorings_reader) :: input
+  type(moorings_item) :: item
+  integer :: field(3, 3, 3), step
+  call moorings_connect(worker)
+  call moorings_open_reader(worker, "steps", input, cursor="c")
+  do step = 1, {}
+    call moorings_next_item(input, item, timeout=60d0)
+    call moorings_read_field(item, "f", field)
+    print *, field
+    call moorings_done(item)
+  end do
+end program
+"""
+
+
+def random_tiles(rng, field):
+    """Slices, with empty ones among them. A tile whose rows are all alike may be broadcast."""
+    cuts = [itertools.pairwise([0, *sorted(rng.integers(4, size=2)), 3]) for _ in range(3)]
+    for box in itertools.product(*cuts):
+        tile = field[tuple(slice(*span) for span in box)]
+        if tile.size and (tile == tile[:1]).all() and rng.random() < 0.5:
+            tile = np.broadcast_to(tile[:1], tile.shape)
+        yield moorings.Tile(tile, [start for start, _ in box], field.shape)
+
+
+def test_fortran_reads_a_field_in_its_models_order_however_it_is_tiled(tools, cluster, a, tmp_path):
+    rng, cube = np.random.default_rng(1), np.arange(27, dtype="i4").reshape(3, 3, 3)
+    rows = np.tile(cube[0], (3, 1, 1))
+    steps = [(it, [*random_tiles(rng, it)]) for it in [cube, cube.copy("F"), rows] * 20]
+    # One column, whose strides suggest the other order, among tiles that show theirs.
+    column = cube.copy("F")[:, 2:, 2:]
+    parts = [(cube[:, :2], (0, 0, 0)), (cube[:, 2:, :2], (0, 2, 0)), (column, (0, 2, 2))]
+    steps.append((cube, [moorings.Tile(*part, cube.shape) for part in parts]))
+    steps = [(field, tiles) for field, tiles in steps if any(it.array.size > 1 for it in tiles)]
+    with moorings.Team(a, [a.id]).writer("steps", keep=100, cursors=["c"]) as out:
+        for _, tiles in steps:
+            out.write({"f": tiles})
+    (source := tmp_path / "main.f90").write_text(FIELD_READER.format(len(steps)))
+    program = tools.compile_fortran(source, tmp_path, flags=["-O0"])
+    read = np.array(tools.run(program, node=cluster.nodes[1]).split(), int).reshape(-1, 27)
+    assert read.tolist() == [field.ravel("K").tolist() for field, _ in steps]
+    handles = [(offset, a.put(part)) for part, offset in parts]
+    assert moorings.GlobalArray(cube.shape, handles)[...].flags.c_contiguous
 
 
 @pytest.mark.parametrize("level", ["-O0", "-O2"])

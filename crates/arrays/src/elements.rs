@@ -109,6 +109,11 @@ impl<const W: bool> Elements<'_, W> {
         if ends.is_some_and(|(first, last)| first < last) { Order::Fortran } else { Order::C }
     }
 
+    /// Its lengths, with 1 along an axis that is broadcast.
+    pub(super) fn distinct_lengths(&self) -> impl Iterator<Item = u64> + Clone {
+        self.shape.iter().zip(&self.strides).map(|(&n, &by)| if by == 0 { n.min(1) } else { n })
+    }
+
     /// Whether those are the very same elements, in the same order.
     pub(super) fn is_at(&self, other: &Target) -> bool {
         let mut axes = self.shape.iter().zip(self.strides.iter().zip(&other.strides));

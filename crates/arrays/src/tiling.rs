@@ -43,6 +43,29 @@ pub(super) struct Packed {
     pub order: Order,
 }
 
+/// Whether a tile with these lengths lies differently in the two orders.
+pub(super) fn shows_its_order(lengths: impl Iterator<Item = u64> + Clone) -> bool {
+    lengths.clone().all(|length| length > 0) && lengths.filter(|length| *length > 1).count() > 1
+}
+
+/// An array is in Fortran order if any tile is that [shows its order](shows_its_order). The order of
+/// any other tile may be a guess, so those count only if there is no such tile.
+#[derive(Default)]
+pub(super) struct OrderVotes {
+    /// Whether the best so far shows its order, and whether it is Fortran's.
+    best: (bool, bool),
+}
+
+impl OrderVotes {
+    pub fn add(&mut self, order: Order, is_shown: bool) {
+        self.best = self.best.max((is_shown, order == Order::Fortran));
+    }
+
+    pub fn order(&self) -> Order {
+        if self.best.1 { Order::Fortran } else { Order::C }
+    }
+}
+
 pub struct Tiling {
     form: Form<()>,
     /// The fields of a step share these.
@@ -59,13 +82,13 @@ impl Tiling {
         tiles: impl IntoIterator<Item = (Dims<u64>, &'a [u8])>,
         fill: Option<Vec<u8>>,
     ) -> Result<Self> {
-        let (mut regions, mut order) = (Vec::new(), Order::C);
+        let (mut regions, mut votes) = (Vec::new(), OrderVotes::default());
         for (index, (offset, meta)) in tiles.into_iter().enumerate() {
             let (shape, own_order) = layout_of(index, meta, dtype)?;
+            votes.add(own_order, shows_its_order(shape.iter().copied()));
             regions.push(Region { offset, shape: shape.into() });
-            order = if own_order == Order::Fortran { own_order } else { order };
         }
-        let (dtype, shape) = (dtype.into(), shape.into());
+        let (dtype, shape, order) = (dtype.into(), shape.into(), votes.order());
         Self::checked(Form {
             version: VERSION,
             dtype,

@@ -59,3 +59,10 @@ pub unsafe fn elements<'a, const IS_WRITABLE: bool>(
         Ok(Elements::new(first, item as usize, shape, &Dims::from_iter(strides)))
     }
 }
+
+/// For Fortran: the `elem_len` of a `CFI_cdesc_t`, which the standard makes its second member.
+/// cbindgen:ignore
+#[unsafe(no_mangle)]
+pub extern "C" fn moorings_described_bytes(descriptor: &[usize; 2]) -> usize {
+    descriptor[1]
+}

@@ -179,6 +179,13 @@ impl moorings_layout {
 
     pub fn lengths(&self) -> Result<&[u64]> {
         let lengths = usize::try_from(self.rank).ok().and_then(|rank| self.shape.get(..rank));
+        // The Fortran module's mark.
+        if lengths.is_some_and(|lengths| lengths.contains(&(-2_i64).cast_unsigned())) {
+            return Err(refused(
+                "the compiler does not say where the elements of a component's transpose are; \
+                 put it in parentheses, as in (transpose(cells%salt)), or assign it to a variable",
+            ));
+        }
         lengths.ok_or_else(|| {
             refused(format!("a rank is from 0 to {MOORINGS_MAX_RANK}, not {}", self.rank))
         })

@@ -6,7 +6,7 @@ use moorings_arrays::{FieldWriter, Region, StepField, StepTile, Whole};
 use moorings_client::plain::Token;
 
 use crate::{
-    arguments::{c_string, required, text, wait},
+    arguments::{c_string, items, required, text, wait},
     body,
     elements::moorings_section,
     global_arrays::{describe, element, moorings_box, no_result, spans_to_read, take_part},
@@ -126,6 +126,23 @@ pub unsafe extern "C" fn moorings_write_text(
         let value = text(value, "value").and_then(|it| required(it, "value"));
         write_value(writer, name, value.map(|it| Token::Str(it.as_bytes())))
     }
+}
+
+/// For Fortran, whose texts may have zeros in them.
+/// cbindgen:ignore
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_write_characters(
+    writer: moorings_writer,
+    name: *const c_char,
+    value: *const u8,
+    length: usize,
+) -> moorings_status {
+    let checked = |bytes| match str::from_utf8(bytes) {
+        Ok(_) => Ok(Token::Str(bytes)),
+        Err(_) => Err(refused("`value` is not UTF-8; write other bytes as a field")),
+    };
+    // SAFETY: the caller's promise.
+    unsafe { write_value(writer, name, items(value, length, "value").and_then(checked)) }
 }
 
 /// Sends the step on its way, without waiting for the other ranks. `site` is as in a put. After

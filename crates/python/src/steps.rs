@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use moorings_arrays::{self as arrays, ReceivedStep, Step, StepTile, Whole};
-use moorings_client::{self as client, Wait};
+use moorings_client::{self as client, Order, Wait};
 use pyo3::{prelude::*, types::PyDict};
 
 use crate::{
@@ -27,9 +27,17 @@ pub struct TeamWriter {
     pub last_step: Option<i64>,
 }
 
-/// Its field's name, its elements, their dtype's code and size and significant bits, its offset, the field's shape, and the fill value.
-type GivenTile<'py> =
-    (String, Bound<'py, PyAny>, (String, usize), Vec<u8>, Vec<u64>, Vec<u64>, Option<Vec<u8>>);
+/// Its field's name, its elements, whether they are in Fortran order, their dtype's code and size and significant bits, its offset, the field's shape, and the fill value.
+type GivenTile<'py> = (
+    String,
+    Bound<'py, PyAny>,
+    bool,
+    (String, usize),
+    Vec<u8>,
+    Vec<u64>,
+    Vec<u64>,
+    Option<Vec<u8>>,
+);
 /// The tiles, the other keys, rank 0's values of those, the step, and the caller's line.
 type Fields<'py> =
     (Vec<GivenTile<'py>>, Vec<String>, Option<Bound<'py, PyDict>>, Option<i64>, String);
@@ -38,12 +46,13 @@ type Fields<'py> =
 impl TeamWriter {
     #[pyo3(signature = (*request))]
     fn write<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
-        let tile = |(name, array, dtype, significant, offset, shape, fill): GivenTile| {
-            let whole = Whole { name, dtype, shape: shape.into(), fill };
-            let elements = elements_of(&array, &mut Vec::new())?;
-            let (offset, order) = (offset.into(), elements.order());
-            Ok(StepTile { whole, offset, elements, significant, order })
-        };
+        let tile =
+            |(name, array, is_fortran, dtype, significant, offset, shape, fill): GivenTile| {
+                let whole = Whole { name, dtype, shape: shape.into(), fill };
+                let elements = elements_of(&array, &mut Vec::new())?;
+                let order = if is_fortran { Order::Fortran } else { Order::C };
+                Ok(StepTile { whole, offset: offset.into(), elements, significant, order })
+            };
         let parse = |given: &Bound<'py, PyAny>| {
             let (tiles, plain_keys, values, step, site): Fields = given.extract()?;
             let (bytes, handles) =

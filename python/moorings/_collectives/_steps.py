@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, Self
 from .. import _global_array, _native
 from .._core import _dtype_codes, _streams
 from .._global_array import lengths
+from .._pickling import in_fortran_order
 from .._worker import _site
 from ..errors import Refused
 from ._plans import _or_error, _significant
@@ -169,9 +170,10 @@ def _described(key: str, tile: Tile) -> tuple[Any, ...]:
     if type(array) is not numpy.ndarray:
         array = _global_array.plain(array, f"the tile of {key!r}")
     dtype, offset, shape, fill = array.dtype, tile.offset, tile.shape, tile.fill_value
+    head = key, array, in_fortran_order(array)
     if dtype.kind not in "biufcmMSU" or dtype.metadata:
         # Equal dtypes may differ in their metadata, and fields can be renamed in place.
-        return key, array, *_place(key, dtype, offset, shape, fill)
+        return *head, *_place(key, dtype, offset, shape, fill)
     if (
         type(offset) is type(shape) is tuple
         # Other integers, such as a tensor of one element, may have changed since the last step.
@@ -179,8 +181,8 @@ def _described(key: str, tile: Tile) -> tuple[Any, ...]:
         and isinstance(fill, (NoneType, int, float))
     ):
         # Its text tells -0.0 from 0.0.
-        return key, array, *_known_place(key, dtype, offset, shape, fill, fill == 0 and str(fill))
-    return key, array, *_place(key, dtype, offset, shape, fill)
+        return *head, *_known_place(key, dtype, offset, shape, fill, fill == 0 and str(fill))
+    return *head, *_place(key, dtype, offset, shape, fill)
 
 
 def _place(

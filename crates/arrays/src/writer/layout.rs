@@ -14,7 +14,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::StepTile;
-use crate::{Dims, Region, Tiling, tiling::Packed};
+use crate::{
+    Dims, Region, Tiling,
+    tiling::{OrderVotes, Packed, shows_its_order},
+};
 
 /// Of an item and its layout. It follows [`STEP_MARK`].
 const VERSION: u8 = 1;
@@ -35,7 +38,8 @@ pub struct Whole {
 /// One rank's. Its value has these tiles end to end.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct RankLayout {
-    pub tiles: Vec<(Whole, Region, Order)>,
+    /// The last says whether the tile shows its order.
+    pub tiles: Vec<(Whole, Region, Order, bool)>,
     /// The keys for which it gives something other than tiles.
     pub plain_keys: Vec<String>,
 }
@@ -51,7 +55,12 @@ impl RankLayout {
         if elements.item_bytes() != whole.dtype.1 || whole.dtype.1 == 0 {
             return Err(refuse(&format!("does not have elements of dtype {}", whole.dtype.0)));
         }
-        self.tiles.push((whole.clone(), region, *order));
+        self.tiles.push((
+            whole.clone(),
+            region,
+            *order,
+            shows_its_order(elements.distinct_lengths()),
+        ));
         Ok(())
     }
 
@@ -64,7 +73,7 @@ impl RankLayout {
 #[derive(Serialize, Deserialize)]
 struct FieldLayout {
     whole: Whole,
-    /// Fortran's, if any tile's is, even an empty one's.
+    /// See [`OrderVotes`].
     order: Order,
     tiles: (Vec<Region>, Vec<Packed>),
     places: Vec<usize>,
@@ -133,22 +142,22 @@ pub(super) fn fields_of(layout: &[u8]) -> Result<Vec<StepField>> {
 /// The layout of these ranks, if their tiles fit together.
 pub(super) fn combine(ranks: &[RankLayout]) -> Result<Vec<u8>> {
     let (mut fields, mut firsts) = (Vec::<FieldLayout>::new(), FxHashMap::default());
-    let mut place = 0;
+    let (mut place, mut votes) = (0, Vec::new());
     for (rank, layout) in ranks.iter().enumerate() {
         let mut start = 0;
-        for (whole, region, order) in &layout.tiles {
+        for (whole, region, order, is_shown) in &layout.tiles {
             let &mut (index, first) = firsts.entry(&whole.name).or_insert_with(|| {
                 let (whole, tiles) = (whole.clone(), Default::default());
                 fields.push(FieldLayout { whole, order: Order::C, tiles, places: vec![] });
+                votes.push(OrderVotes::default());
                 (fields.len() - 1, rank)
             });
             let field = &mut fields[index];
             field.whole.agree_with(whole).map_err(|why| {
                 refused(format!("ranks {first} and {rank} give the field {:?} {why}", whole.name))
             })?;
-            if *order == Order::Fortran {
-                field.order = *order;
-            }
+            votes[index].add(*order, *is_shown);
+            field.order = votes[index].order();
             if !region.is_empty() {
                 field.tiles.0.push(region.clone());
                 field.tiles.1.push(Packed { start, order: *order });

@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -38,7 +39,7 @@ from support import (
 from support.faults import Saved, declare_dead, paused
 from support.network import cut_off, heal, isolated, shell
 from support.open_bugs import begin, demand_empty, publish_on
-from support.recoveries import assert_recovery_is_refused, force_recovery, is_frozen, salvage
+from support.recoveries import assert_recovery_is_refused, force_recovery, is_frozen
 from support.toolchain import PROGRAMS
 
 DATA, GRID = b"tide" * 25_000, b"grid" * 25_000
@@ -218,8 +219,20 @@ def test_with_force_the_last_copies_are_salvaged(start, connect, tmp_path, play)
         assert "moorings salvage" in command("status", node=scene.behind).stdout
 
         folder = tmp_path / "salvaged"
-        loader = salvage(last[0], folder, start, connect)
-        assert read_names(loader) == scene.names
+        # The cluster that went on has its names as they were, but their values may have been freed.
+        done = command("salvage", folder, node=last[0], check=False)
+        lacking = re.findall(r'NOT salvaged: "(.*?)"', done.stdout)
+        assert done.returncode == (3 if lacking else 0), done
+        current = {"checkpoint": DATA, "grid": GRID}
+        assert all(scene.names.get(name) != current.pop(name) for name in lacking)
+        loader = connect(start(1, copies=1, memory="64MiB").nodes[0])
+        if current:
+            loader.load(folder)
+        assert read_names(loader) == current
+        changed = {name for name, data in scene.names.items() if current.get(name) != data}
+        if changed:
+            assert set(loader.load(folder / "aside-000001")) == changed
+        assert read_names(loader) == current | scene.names
         if scene.ticket:
             assert any(DATA in file.read_bytes() for file in (folder / "last-copies").iterdir())
 
@@ -235,6 +248,32 @@ def test_with_force_the_last_copies_are_salvaged(start, connect, tmp_path, play)
         for name in scene.reader.published():
             scene.reader.unpublish(name)
         demand_empty(scene.reader)
+
+
+@pytest.mark.slow
+@isolated
+def test_a_frozen_nodes_salvage_does_not_take_the_live_cluster_back(start, connect, tmp_path):
+    cluster = start(2, voters=1, copies=1, memory="64MiB", expel_after=120)
+    away, live = cluster.nodes
+    there, here = connect(away), connect(live)
+    there.publish("state", there.put(b"day 10"))
+    there.publish("todo", there.put(b"day 11"))
+    assert here.published() == ["state", "todo"] and there.stats()["voters"] == [away.id]
+    cut_off([live], [away])
+    there.publish("late", there.put(DATA))
+    force_recovery(live, without=[away])
+    command("recover", "--accept", node=live)
+    declare_dead(away.id, live)
+    here.publish("state", here.put(b"day 20"), timeout=60)
+    here.unpublish("todo")
+    heal()
+    eventually(lambda: is_frozen(away), 60)
+
+    command("salvage", folder := tmp_path / "salvaged", node=away)
+    here.load(folder)
+    assert read_names(here) == {"state": b"day 20"}
+    here.load(folder / "aside-000001")
+    assert read_names(here) == {"state": b"day 10", "todo": b"day 11", "late": DATA}
 
 
 @pytest.mark.slow

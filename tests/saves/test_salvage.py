@@ -61,6 +61,12 @@ def left_out(said):
     return re.findall(r'NOT salvaged: "(.*)"', said)
 
 
+def in_doubt(folder):
+    (save,) = folder.glob("salvaged-*")
+    assert not any(folder.glob("save-*"))
+    return save
+
+
 def await_no_leader(node):
     def has_none():
         done = command("status", "--json", node=node, check=False)
@@ -99,7 +105,7 @@ def test_a_name_with_a_lost_value_is_listed_and_the_others_are_whole(start, conn
     cluster.arbiter.kill()
     cluster.nodes[3].kill()
     assert left_out(salvage(folder, cluster.nodes[0], 3)) == ["deep", "its object"]
-    assert (worker := load(folder)).published() == ["other", "whole"]
+    assert (worker := load(in_doubt(folder))).published() == ["other", "whole"]
     first, second = worker.lookup("whole").fetch()
     assert first == second and np.array_equal(first.fetch(), noise(MB, 1))
     assert np.array_equal(worker.lookup("other").fetch(), noise(MB, 3))
@@ -115,8 +121,8 @@ def test_a_copy_that_was_only_fetched_will_do(start, connect, folder, load):
     assert connect(cluster.nodes[2]).published() == ["sst"]
     cluster.arbiter.kill()
     cluster.nodes[0].kill()
-    salvage(folder, cluster.nodes[2])
-    assert np.array_equal(load(folder).lookup("sst").fetch(), array)
+    assert not left_out(salvage(folder, cluster.nodes[2], 3))
+    assert np.array_equal(load(in_doubt(folder)).lookup("sst").fetch(), array)
 
 
 def test_a_host_that_is_behind_goes_by_the_furthest_table(start, connect, folder, load):
@@ -196,14 +202,60 @@ def test_a_run_that_goes_on_from_it_removes_no_earlier_save(a, cluster, folder, 
 
 
 @pytest.mark.slow
-def test_it_says_when_the_names_are_in_doubt(start, connect, folder):
+def test_names_that_are_in_doubt_load_only_once_somebody_has_chosen(start, connect, folder, load):
     cluster = start(3, copies=3, restart_arbiter=False)
     here, _, doomed = cluster.nodes
     connect(here).publish("day", 1)
     cluster.arbiter.kill()
     doomed.kill()
     force_recovery(here, without=[cluster.arbiter, doomed])
-    assert "names are in doubt" in salvage(folder, here)
+    assert "names are in doubt" in salvage(folder, here, 3)
+    with pytest.raises(moorings.Refused, match=in_doubt(folder).name):
+        load(folder)
+    assert load(in_doubt(folder)).lookup("day") == 1
+    command("recover", "--accept", node=here)
+    assert "in doubt" not in salvage(folder / "accepted", here)
+    assert load(folder / "accepted").lookup("day") == 1
+
+
+@pytest.mark.parametrize("dead", [1, 2])
+def test_so_do_names_that_only_silent_hosts_may_have_changed(start, connect, folder, load, dead):
+    cluster = start(4, restart_arbiter=False)
+    (worker := connect(cluster.nodes[0])).publish("day", 1)
+    await_stats(worker, under_replicated=0)
+    assert worker.lookup("day") == 1
+    cluster.arbiter.kill()
+    for node in cluster.nodes[-dead:]:
+        node.kill()
+    said = salvage(folder, cluster.nodes[0], 3 if dead == 2 else 0)
+    assert ("names are in doubt" in said) == (dead == 2)
+    assert load(in_doubt(folder) if dead == 2 else folder).lookup("day") == 1
+
+
+def test_beside_its_clusters_earlier_save_it_brings_back_no_removed_name(
+    a, cluster, folder, load, tmp_path
+):
+    a.publish("day-10", 10)
+    a.save(saves := tmp_path / "saves")
+    a.publish("day-20", 20)
+    a.unpublish("day-10")
+    salvage(folder, cluster.nodes[0])
+    (folder / "save-000001").rename(saves / "save-000002")
+    for _ in range(2):
+        assert (worker := load(saves)).published() == ["day-20"]
+        worker.save(saves)
+    assert sorted(it.name for it in saves.glob("save-*")) == ["save-000001", "save-000004"]
+
+
+def test_beside_a_save_that_its_cluster_never_had_it_hides_nothing(
+    a, start, connect, folder, load, tmp_path
+):
+    a.publish("mesh", 1)
+    a.save(saves := tmp_path / "saves")
+    connect(other := start(1, copies=1).nodes[0]).publish("day-20", 20)
+    salvage(folder, other)
+    (folder / "save-000001").rename(saves / "save-000002")
+    assert load(saves).published() == ["day-20", "mesh"]
 
 
 def freeze(node, here, meanwhile=lambda: None):

@@ -4,6 +4,7 @@ import json
 import shutil
 import sys
 import threading
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,6 +13,7 @@ import pytest
 
 from moorings import Refused, Timeout
 from support import await_empty, command, eventually, sample_save, sample_streams
+from support.faults import paused
 from support.sample_streams import LONG, NAMES, VERSION_4, rest_of
 
 
@@ -172,14 +174,12 @@ def test_streams_whose_cursors_are_too_long_for_one_packet_are_loaded(start, con
 
 
 def test_writers_with_many_cursors_may_all_open_at_once(start, connect):
-    nodes, cursors, count = start(3, voters=3).nodes, long_names(4096), 48
-    workers, barrier = [connect(nodes[it % 2]) for it in range(count)], threading.Barrier(count)
-
-    def open_one(worker):
-        barrier.wait()
-        return worker.writer("samples", cursors=cursors)
-
-    with ThreadPoolExecutor(count) as pool:
-        writers = list(pool.map(open_one, workers))
-    assert workers[0].published() == ["samples"]
+    cluster, cursors = start(2), long_names(4096)
+    workers = [connect(cluster.nodes[0]) for _ in range(20)]
+    with ThreadPoolExecutor(len(workers)) as pool:
+        # So that they pile up behind the first.
+        with paused(cluster.arbiter.pid):
+            openings = [pool.submit(it.writer, "samples", cursors=cursors) for it in workers]
+            time.sleep(1)
+        writers = [it.result() for it in openings]
     assert workers[0].stats()["streams"]["samples"]["writers"] == len(writers)

@@ -17,7 +17,7 @@ use crate::{
     words::size,
 };
 
-/// The exit code if all that could be found has been written, but something is missing.
+/// The exit code if all that could be found has been written, but something is or may be missing.
 const INCOMPLETE: i32 = 3;
 
 #[derive(clap::Args)]
@@ -44,7 +44,11 @@ impl Salvage {
         // It has been done, even if nobody reads this.
         _ = writeln!(io::stdout(), "{}", lines.join("\n"));
         ensure!(!self.as_checkpoint || salvaged.saved.is_some(), "this host could salvage nothing");
-        if !salvaged.incomplete.is_empty() || salvaged.last_copies.is_some_and(|it| !it.is_salvaged)
+        // A job's salvage always waits for somebody's choice, so a doubt is no news to its launcher.
+        let is_in_doubt = salvaged.is_in_doubt && !self.as_checkpoint;
+        if is_in_doubt
+            || !salvaged.incomplete.is_empty()
+            || salvaged.last_copies.is_some_and(|it| !it.is_salvaged)
         {
             process::exit(INCOMPLETE);
         }
@@ -58,19 +62,16 @@ fn state_of_log(socket: &Path) -> Option<Log> {
     serde_json::from_str::<Status>(&answer).ok().map(|it| it.log)
 }
 
-/// The save says nothing of these, so whoever loads it would take its names for the latest.
 fn warnings(log: &Log) -> impl Iterator<Item = String> {
-    let in_doubt =
-        "the names are in doubt after a recovery, so their latest changes may be missing";
-    let frozen = log.frozen.iter().map(|address| {
+    log.frozen.iter().map(|address| {
         format!(
             "the node at {address} is frozen, and may have other values or names; salvage on its host too"
         )
-    });
-    log.in_doubt.then(|| in_doubt.into()).into_iter().chain(frozen)
+    })
 }
 
-fn report(Salvaged { saved, incomplete, last_copies, silent }: &Salvaged) -> Vec<String> {
+fn report(salvaged: &Salvaged) -> Vec<String> {
+    let Salvaged { saved, incomplete, is_in_doubt, outdated, last_copies, silent } = salvaged;
     let mut lines = vec![match saved {
         Some(it) => format!("salvaged {} to {}", contents(it), it.path.display()),
         None if incomplete.is_empty() => "nothing is published, so no save was written".into(),
@@ -79,16 +80,26 @@ fn report(Salvaged { saved, incomplete, last_copies, silent }: &Salvaged) -> Vec
     lines.extend(
         incomplete.iter().map(|(name, why)| format!("NOT salvaged: {name:?}, since {why}")),
     );
-    if let Some(LastCopies { earlier, folder, written, nbytes, unreadable, is_salvaged }) =
-        last_copies
-    {
-        lines.extend(earlier.iter().map(|it| {
-            let path = it.path.display();
-            format!(
-                "salvaged {} that the cluster has since changed to {path}; load that path itself",
-                contents(it)
-            )
+    if *is_in_doubt {
+        lines.push(
+            "the names are in doubt: only hosts that are gone or silent may know of their latest changes"
+                .into(),
+        );
+        lines.extend(saved.iter().map(|it| {
+            format!("so its directory does not load; load {} itself to check it", it.path.display())
         }));
+    }
+    lines.extend(outdated.0.iter().map(|it| {
+        format!(
+            "salvaged {} that the cluster has gone on without to {}; load that path itself",
+            contents(it),
+            it.path.display()
+        )
+    }));
+    lines.extend(outdated.1.iter().map(|(name, why)| {
+        format!("not set aside: what this node last had as {name:?}, since {why}")
+    }));
+    if let Some(LastCopies { folder, written, nbytes, unreadable, is_salvaged }) = last_copies {
         if *written > 0 {
             let (values, size) = (count(*written, "other value"), size(*nbytes));
             lines.push(format!("wrote {values} ({size}) by id to {}", folder.display()));

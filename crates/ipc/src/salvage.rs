@@ -10,17 +10,23 @@ pub const MOST_READ_BYTES: u64 = 4 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Remains {
     pub cluster: ClusterId,
-    /// Each published name and what it means, in order, by the furthest table of this node's history.
-    pub names: Vec<(String, Meaning)>,
-    pub frozen: Option<Frozen>,
+    /// By the furthest table of the latest generation that comes from this node's.
+    pub latest: Names,
+    /// The names that the cluster has changed or removed without this node, as it last had them.
+    pub outdated: Vec<(String, Meaning)>,
+    /// Only a frozen node lists them.
+    pub last_copies: Option<Vec<Handle>>,
 }
 
-/// What a node that is frozen adds.
+/// What one table says.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Frozen {
-    pub last_copies: Vec<Handle>,
-    /// The names that the cluster has changed or removed since, as this node last had them.
-    pub earlier_names: Vec<(String, Meaning)>,
+pub struct Names {
+    /// Each published name and what it means, in order.
+    pub meanings: Vec<(String, Meaning)>,
+    /// What the cluster remembers of its saves and loads.
+    pub marks: Vec<(String, u64)>,
+    /// A program may have been told of a change that is missing here.
+    pub is_in_doubt: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -62,8 +62,13 @@ pub(super) fn fingerprint_of(directory: &Path) -> String {
 /// Those of them that the cluster has, and every [`Fact`].
 pub(super) fn recall(employer: &Worker, among: &[Mark]) -> Result<FxHashMap<Mark, u64>> {
     let starts = among.iter().map(Mark::key).chain([FACTS.into()]).collect();
-    let parse = |(key, number): (String, u64)| Some((serde_json::from_str(&key).ok()?, number));
-    let marks = employer.marks(starts, Vec::new(), UNTIL_CLOSED)?.into_iter().map(parse);
+    parse(employer.marks(starts, Vec::new(), UNTIL_CLOSED)?)
+}
+
+/// From the form that they have in the log.
+pub(super) fn parse(marks: Vec<(String, u64)>) -> Result<FxHashMap<Mark, u64>> {
+    let one = |(key, number): (String, u64)| Some((serde_json::from_str(&key).ok()?, number));
+    let marks = marks.into_iter().map(one);
     marks.collect::<Option<_>>().ok_or_else(|| nonsense("what the log has about saves"))
 }
 

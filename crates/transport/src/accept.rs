@@ -106,8 +106,7 @@ async fn admit(
             tokio::spawn(question::answer(shared, session.into_channel(), event));
         }
         Purpose::SalvageTable => {
-            let event = |question, answer| Event::TableWanted { question, answer };
-            tokio::spawn(question::answer(shared, session.into_channel(), event));
+            tokio::spawn(crate::salvage::answer(shared, session.into_channel()));
         }
         Purpose::SalvageValues => {
             let pool = membership.pool(greeting.from);

@@ -14,7 +14,7 @@ use crate::{
 
 const MAX_MESSAGE_BYTES: u64 = 64 << 20;
 /// How long an asker that has gone silent can make this node keep a message.
-const TRANSFER_LIMIT: Duration = Duration::from_secs(60);
+pub const TRANSFER_LIMIT: Duration = Duration::from_secs(60);
 
 /// The way back to whoever asked. Dropping it tells them at once that there is no answer.
 #[derive(Debug)]
@@ -60,14 +60,23 @@ pub async fn answer(
     mut channel: Channel,
     event: fn(Vec<u8>, Answerer) -> Event,
 ) -> io::Result<()> {
-    let question = within(TRANSFER_LIMIT, receive(&mut channel)).await?;
+    let Some(answer) = await_answer(&shared, &mut channel, event).await? else { return Ok(()) };
+    within(TRANSFER_LIMIT, send(&mut channel, &answer)).await
+}
+
+/// Takes the question, and gives this node's answer to it, unless the asker hangs up first.
+pub async fn await_answer(
+    shared: &Shared,
+    channel: &mut Channel,
+    event: fn(Vec<u8>, Answerer) -> Event,
+) -> io::Result<Option<Vec<u8>>> {
+    let question = within(TRANSFER_LIMIT, receive(channel)).await?;
     let (answerer, answer) = oneshot::channel();
     (shared.on_event)(event(question, Answerer(answerer)));
-    let answer = tokio::select! {
-        answer = answer => answer.map_err(io::Error::other)?,
-        _hung_up = channel.receive::<()>() => return Ok(()),
-    };
-    within(TRANSFER_LIMIT, send(&mut channel, &answer)).await
+    tokio::select! {
+        answer = answer => answer.map(Some).map_err(io::Error::other),
+        _hung_up = channel.receive::<()>() => Ok(None),
+    }
 }
 
 pub async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {

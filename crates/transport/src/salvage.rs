@@ -9,15 +9,18 @@ use moorings_shm::sums;
 use moorings_types::ValueId;
 
 use crate::{
-    Shared, Transport,
+    Event, Shared, Transport,
     channel::Channel,
     handshake::{Greeting, Purpose, Session, TIME_LIMIT},
-    question,
+    question::{self, TRANSFER_LIMIT},
     socket::{self, STALL_LIMIT, within},
     wire::{Next, Piece, Reply, Request, Route, garbled},
 };
 
 const QUESTIONS_AT_ONCE: usize = 64;
+
+/// An answer grows with the table, so it comes in pages, of which the last is empty.
+const PAGE_BYTES: usize = 1 << 20;
 
 /// A source gives up on its own disk first.
 const SILENCE_LIMIT: Duration = STALL_LIMIT.saturating_mul(2);
@@ -29,7 +32,7 @@ pub struct OpenStore {
 }
 
 impl Transport {
-    /// Each gets an [`Event::TableWanted`](crate::Event::TableWanted). The answers are in the same order.
+    /// Each gets an [`Event::TableWanted`]. The answers are in the same order. The limit is for each page.
     pub fn ask_for_tables(
         &self,
         addresses: &[String],
@@ -40,9 +43,15 @@ impl Transport {
             let exchange = async {
                 let mut channel = dial(&self.shared, address, Purpose::SalvageTable).await?;
                 question::send(&mut channel, question).await?;
-                question::receive(&mut channel).await
+                Ok((question::receive(&mut channel).await?, channel))
             };
-            within(limit, exchange).await.ok()
+            let (mut page, mut channel) = within(limit, exchange).await.ok()?;
+            let mut answer = Vec::new();
+            while !page.is_empty() {
+                answer.append(&mut page);
+                page = within(limit, question::receive(&mut channel)).await.ok()?;
+            }
+            Some(answer)
         };
         let answers = stream::iter(addresses).map(ask).buffered(QUESTIONS_AT_ONCE);
         self.shared.long_runtime.block_on(answers.collect())
@@ -53,6 +62,17 @@ impl Transport {
         let channel = self.shared.long_runtime.block_on(dialing)?;
         Ok(OpenStore { shared: self.shared.clone(), channel })
     }
+}
+
+pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
+    let event = |question, answer| Event::TableWanted { question, answer };
+    let Some(answer) = question::await_answer(&shared, &mut channel, event).await? else {
+        return Ok(());
+    };
+    for page in answer.chunks(PAGE_BYTES).chain([&[][..]]) {
+        within(TRANSFER_LIMIT, question::send(&mut channel, page)).await?;
+    }
+    Ok(())
 }
 
 impl OpenStore {

@@ -43,22 +43,13 @@ impl Memory {
         marks: FxHashMap<Mark, u64>,
     ) -> (Self, Marks) {
         let visited = Mark::Visited { directory: directory.clone() };
-        let (mut whole, mut sources) = (History::default(), Vec::new());
-        for (mark, &time_us) in &marks {
-            let Mark::History(fact) = mark else { continue };
-            match fact {
-                Fact::Ancestor { cluster, prefix } => {
-                    whole.ancestors.raise(cluster, prefix, time_us);
-                }
-                Fact::PassedOver { cluster, prefix } => {
-                    whole.passed_over.raise(cluster, prefix, time_us);
-                }
-                Fact::Name(name) => _ = whole.names.insert(name.clone()),
-                Fact::Source { cluster, directory: it } => {
-                    sources.extend((*it == directory).then(|| cluster.clone()));
-                }
+        let whole = history_in(&marks);
+        let sources = Vec::from_iter(marks.keys().filter_map(|mark| match mark {
+            Mark::History(Fact::Source { cluster, directory: it }) if *it == directory => {
+                Some(cluster.clone())
             }
-        }
+            _ => None,
+        }));
         // The hosts' clocks may differ, and a recovery may have lost marks.
         let on_disk = family.saves.iter().flat_map(|it| it.lineage.history.ancestors.iter());
         let own = whole.ancestors.iter().chain(on_disk).filter(|it| it.0 == cluster);
@@ -135,6 +126,24 @@ impl Memory {
         let Lineage { directory, prefix, .. } = &self.lineage;
         ["", prefix].iter().any(|it| self.marks.contains_key(&mark(part_of(directory, it))))
     }
+}
+
+/// All that the cluster comes from.
+pub(super) fn history_in(marks: &FxHashMap<Mark, u64>) -> History {
+    let mut whole = History::default();
+    for (mark, &time_us) in marks {
+        match mark {
+            Mark::History(Fact::Ancestor { cluster, prefix }) => {
+                whole.ancestors.raise(cluster, prefix, time_us);
+            }
+            Mark::History(Fact::PassedOver { cluster, prefix }) => {
+                whole.passed_over.raise(cluster, prefix, time_us);
+            }
+            Mark::History(Fact::Name(name)) => _ = whole.names.insert(name.clone()),
+            _ => {}
+        }
+    }
+    whole
 }
 
 /// What says that the cluster has found the directory as it is now.

@@ -19,6 +19,7 @@ pub(crate) mod memory;
 use std::{collections::BTreeSet, path::PathBuf};
 
 use moorings_client::Error;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::history::{History, narrower};
@@ -52,14 +53,17 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    /// That of a save which descends from nothing, and which no cluster remembers.
-    pub fn of_first_save<'a>(
+    /// A salvage may lack names, so it descends from nothing. But it is a later state of all that its cluster
+    /// had loaded or saved, by these marks, so it passes over those. No cluster remembers it.
+    pub fn of_salvage<'a>(
         (cluster, time_us): (String, u64),
         directory: String,
         names: impl Iterator<Item = &'a str>,
+        marks: &FxHashMap<Mark, u64>,
     ) -> Self {
         let mut history = History { names: names.map(Into::into).collect(), ..History::default() };
         history.ancestors.raise(&cluster, "", time_us);
+        history.pass_over(&memory::history_in(marks), "");
         history.shorten(|_| true);
         Self { cluster, time_us, directory, history, doubted: Some([].into()), ..Self::default() }
     }

@@ -14,9 +14,9 @@ use moorings_client::{
     Error, ErrorKind, Result,
     layers::{refused, socket_at},
 };
-use moorings_ipc::salvage::{Ending, Frozen, Remains};
+use moorings_ipc::salvage::{Ending, Remains};
 use moorings_types::{self as protocol, ClusterId, ValueId, meaning::Meaning};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::{source::Source, writer::Writer};
 use super::{
@@ -24,8 +24,8 @@ use super::{
     directory::{IfBusy, LOCK, Unfinished, is_partial},
     files::{self, Batch, cannot_write, sync_folder},
     for_every_host,
-    lineage::Lineage,
-    marks::fingerprint_of,
+    lineage::{Lineage, Mark},
+    marks::{self, fingerprint_of},
     random_id,
     records::now_us,
     save::write_manifest,
@@ -41,18 +41,20 @@ pub struct Salvaged {
     /// Absent if no name is complete.
     pub saved: Option<Saved>,
     pub incomplete: Incomplete,
+    /// A program may have been told of a later change, so the save loads only once somebody has chosen it.
+    pub is_in_doubt: bool,
+    /// A second save, of names as this node had them before the cluster went on without it.
+    pub outdated: (Option<Saved>, Incomplete),
     /// Only from a frozen node.
     pub last_copies: Option<LastCopies>,
     /// The addresses of the nodes that did not answer.
     pub silent: Vec<String>,
 }
 
-/// Those that no name in the save holds.
+/// Those that no name in either save holds.
 #[derive(Debug, Default)]
 pub struct LastCopies {
-    /// A second save, of names as they were before the cluster went on without this node.
-    pub earlier: Option<Saved>,
-    /// It has the others, by id.
+    /// It has them by id.
     pub folder: PathBuf,
     pub written: usize,
     pub nbytes: u64,
@@ -66,25 +68,40 @@ pub struct LastCopies {
 pub fn salvage(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let directory = for_every_host(directory)?;
     check_is_empty(&directory)?;
-    let (source, Remains { cluster, names, frozen }) = Source::open(socket_at(address)?)?;
+    let (source, Remains { cluster, latest, outdated, last_copies }) =
+        Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
-    let (saved, incomplete) = salvage.save(names, IfBusy::Refuse, Unfinished::commit)?;
-    let last_copies = frozen.map(|it| salvage.write_last_copies(it)).transpose()?;
+    let (marks, is_in_doubt) = (marks::parse(latest.marks)?, latest.is_in_doubt);
+    let commit =
+        |it: &Unfinished| if is_in_doubt { it.leave_as_salvage(cluster) } else { it.commit() };
+    let (saved, incomplete) = salvage.save(latest.meanings, &marks, IfBusy::Refuse, commit)?;
+    // These are only some of the names, so they take the place of no save.
+    let outdated =
+        salvage.save(outdated, &FxHashMap::default(), IfBusy::Refuse, Unfinished::set_aside)?;
+    let last_copies = last_copies.map(|it| salvage.write_last_copies(it)).transpose()?;
     let has_last_copies = last_copies.as_ref().is_some_and(|it| it.unreadable.is_empty());
     let Ending { silent, is_salvaged } = salvage.source.end(has_last_copies)?;
     let last_copies = last_copies.map(|it| LastCopies { is_salvaged, ..it });
-    Ok(Salvaged { saved, incomplete, last_copies, silent })
+    Ok(Salvaged { saved, incomplete, is_in_doubt, outdated, last_copies, silent })
 }
 
 /// In place of a job's last save. It goes beside the job's saves, and none loads until somebody has chosen.
 pub fn salvage_checkpoint(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let directory = for_every_host(directory)?;
-    let (source, Remains { cluster, names, .. }) = Source::open(socket_at(address)?)?;
+    let (source, Remains { cluster, latest, .. }) = Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
+    let (marks, is_in_doubt) = (marks::parse(latest.marks)?, latest.is_in_doubt);
     let (saved, incomplete) =
-        salvage.save(names, IfBusy::Wait, |it| it.leave_as_salvage(cluster))?;
+        salvage.save(latest.meanings, &marks, IfBusy::Wait, |it| it.leave_as_salvage(cluster))?;
     let Ending { silent, .. } = salvage.source.end(false)?;
-    Ok(Salvaged { saved, incomplete, last_copies: None, silent })
+    Ok(Salvaged {
+        saved,
+        incomplete,
+        is_in_doubt,
+        outdated: Default::default(),
+        last_copies: None,
+        silent,
+    })
 }
 
 struct Salvage {
@@ -99,6 +116,7 @@ impl Salvage {
     fn save(
         &mut self,
         names: Vec<(String, Meaning)>,
+        marks: &FxHashMap<Mark, u64>,
         if_busy: IfBusy,
         commit: impl FnOnce(&Unfinished) -> Result<PathBuf>,
     ) -> Result<(Option<Saved>, Incomplete)> {
@@ -112,10 +130,13 @@ impl Salvage {
         if contents.names.is_empty() {
             return Ok((None, incomplete));
         }
-        // Nothing may take it for a descendant of a save that has the names which it lacks.
         let names = contents.names.iter().map(|it| &*it.name);
-        let lineage =
-            Lineage::of_first_save((random_id(), now_us()), fingerprint_of(&self.directory), names);
+        let lineage = Lineage::of_salvage(
+            (random_id(), now_us()),
+            fingerprint_of(&self.directory),
+            names,
+            marks,
+        );
         let manifest = write_manifest(&unfinished.path, contents, lineage)?;
         let path = commit(&unfinished)?;
         self.saved_ids.extend(ids);
@@ -123,13 +144,9 @@ impl Salvage {
     }
 
     /// Only a name says what a value is, so files by id are the last resort.
-    fn write_last_copies(&mut self, frozen: Frozen) -> Result<LastCopies> {
-        let Frozen { last_copies: mut rest, earlier_names } = frozen;
+    fn write_last_copies(&mut self, mut rest: Vec<protocol::Handle>) -> Result<LastCopies> {
         let mut done =
             LastCopies { folder: self.directory.join(LAST_COPIES), ..Default::default() };
-        if rest.iter().any(|it| !self.saved_ids.contains(&it.value)) {
-            (done.earlier, _) = self.save(earlier_names, IfBusy::Refuse, Unfinished::set_aside)?;
-        }
         rest.retain(|it| !self.saved_ids.contains(&it.value));
         if rest.is_empty() {
             return Ok(done);

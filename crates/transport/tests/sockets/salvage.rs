@@ -38,3 +38,13 @@ fn a_node_with_another_secret_or_encryption_gets_neither() {
         assert!(keeper.events.try_recv().is_err());
     }
 }
+
+#[test_fork::test]
+fn a_table_may_be_longer_than_any_one_answer() {
+    let [asker, keeper] = [1, 2].map(Host::new);
+    let (names, address) = (value(1, 65 * MIB + 1).1, keeper.peer().address);
+    let asking = thread::spawn(move || asker.transport.ask_for_tables(&[address], b"?", LIMIT));
+    let Event::TableWanted { answer, .. } = keeper.event() else { panic!("another event") };
+    answer.send(names.to_vec());
+    assert!(asking.join().unwrap() == [Some(names.to_vec())]);
+}

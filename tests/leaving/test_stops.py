@@ -352,3 +352,16 @@ def test_no_secret_is_left_if_mpirun_kills_hosts_that_are_handing_over(hosts):
         (mpirun,) = (it for it in psutil.Process(job.pid).children(True) if it.name() == "mpirun")
         mpirun.terminate()
         eventually(lambda: not any((it / "secret").exists() for it in folders))
+
+
+def test_hosts_that_stop_together_with_nothing_to_hand_over_lose_nothing(start, connect):
+    cluster = start(4, memory="64MiB")
+    (first, *others), worker = cluster.nodes, connect(cluster.nodes[0])
+    # So that all their goodbyes are in one view.
+    with paused(cluster.arbiter.pid):
+        for node in others:
+            os.kill(node.pid, signal.SIGTERM)
+        time.sleep(0.3)
+    eventually(lambda: list(worker.stats()["hosts"]) == [first.id], 60)
+    eventually(lambda: not any(it.running for it in others), 60)
+    assert worker.stats()["lost"] == 0

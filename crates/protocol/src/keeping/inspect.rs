@@ -6,6 +6,13 @@ use super::{Bytes, Keeper, Replica, Role};
 use crate::{GroupId, Holder, NodeId, TicketId, Time, ValueId, context::Context};
 
 impl Keeper {
+    /// The groups that this node owns and that have no value, each with the view since which it has owned it.
+    pub fn empty_groups(&self, cx: &Context) -> Vec<(GroupId, u64)> {
+        let empty = (self.replicas.iter())
+            .filter(|(_, it)| matches!(it.role, Role::Owner(_)) && it.values.is_empty());
+        empty.map(|(id, _)| (*id, cx.view().groups[id].owner_since)).collect()
+    }
+
     /// Absent unless this node has the value as a keeper or a newcomer.
     pub fn size_of(&self, value: ValueId) -> Option<u64> {
         let stored = self.replicas.get(&value.group())?.values.get(&value)?;

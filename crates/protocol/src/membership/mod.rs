@@ -267,7 +267,10 @@ impl Membership {
             Intent::Stay if !is_in_view && self.freeze.is_none() => {
                 requests.extend(self.join(table).map(Request::Join))
             }
-            Intent::Leave => requests.push(Request::Leave { store: self.profile.store }),
+            Intent::Leave => requests.push(Request::Leave {
+                store: self.profile.store,
+                empty: own.map(Node::groups_to_retire).unwrap_or_default(),
+            }),
             _ => {}
         }
         requests

@@ -316,6 +316,11 @@ impl Node {
         }
     }
 
+    /// A node that is stopping puts nothing more, so these stay empty for as long as it owns them.
+    pub(crate) fn groups_to_retire(&self) -> Vec<(crate::GroupId, u64)> {
+        if self.cx.is_stopping() { self.keeper.empty_groups(&self.cx) } else { Vec::new() }
+    }
+
     pub(crate) fn hand_over(&mut self, health: &Health) -> Result<(), LastCopies> {
         self.begin_to_stop();
         self.keeper.press_newcomers(&mut self.cx, &health.unheard);

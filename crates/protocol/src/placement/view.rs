@@ -159,6 +159,8 @@ pub enum Change {
     Step { group: GroupId, epoch: u64, step: Step },
     /// A group that its owner has opened already. A keeper that the view has forgotten is absent again.
     Record(Arc<Opening>),
+    /// Retires a group that was empty when its owner left, unless it has had another since this view.
+    Vacate { group: GroupId, owner_since: u64 },
 }
 
 /// What a group's keepers can ask for it.
@@ -324,12 +326,16 @@ impl View {
 
     /// The next view: this one with the changes made. Steps come last, so that one which relies on a
     /// node is void if the same view expels that node. Records come first, so that a death strikes their keepers.
+    /// So do vacated groups, which a death would otherwise leave lost.
     pub fn after(&self, changes: impl IntoIterator<Item = Change>) -> View {
         let mut next = self.clone();
         next.number += 1;
         let mut changes = Vec::from_iter(changes);
         changes.sort_by_key(|it| {
-            (!matches!(it, Change::Record(_)), matches!(it, Change::Step { .. }))
+            (
+                !matches!(it, Change::Record(_) | Change::Vacate { .. }),
+                matches!(it, Change::Step { .. }),
+            )
         });
         changes.into_iter().for_each(|change| next.apply(change));
         let keepers = next.groups.values().flat_map(Group::named);
@@ -399,6 +405,11 @@ impl View {
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
             Change::Record(opening) => self.record(&opening),
+            Change::Vacate { group, owner_since } => {
+                if self.groups.get(&group).is_some_and(|it| it.owner_since == owner_since) {
+                    self.take_step(group, Step::Retire);
+                }
+            }
             Change::Step { group, epoch, step } => {
                 // A request can come from a later view, whose epoch this one may be using too.
                 let is_known = epoch < self.number;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Op, ReadId, Stamp, Table};
-use crate::{Change, NodeId, Profile};
+use crate::{Change, GroupId, NodeId, Profile};
 
 /// Any of these may be lost, repeated or late. The host asks until the table shows that it is done.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -44,6 +44,8 @@ pub enum Request {
     /// The process with this store is ending.
     Leave {
         store: u64,
+        /// Its groups that have no value, each with the view since which it has owned it.
+        empty: Vec<(GroupId, u64)>,
     },
     /// This node has given up its copies, and joins again once it has no place.
     Emptied(NodeId),

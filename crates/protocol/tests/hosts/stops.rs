@@ -86,3 +86,34 @@ fn an_absent_last_keeper_joins_again_to_hand_over() {
     assert_eq!(stop(&mut hosts, &[0], seconds(5)), [0; 0]);
     assert!(hosts.has_copy(1, v.value) || hosts.has_copy(2, v.value));
 }
+
+#[test]
+fn hosts_that_stop_in_order_leave_no_group_lost() {
+    for (copies, steps) in (1..=3).flat_map(|copies| (0..6).map(move |steps| (copies, steps))) {
+        let mut hosts = Hosts::with(5, &Settings { copies, ..Settings::default() });
+        let (handle, mut left) = (hosts.put(4), Vec::new());
+        hosts.leave_in_ticket(4, &[handle]);
+        for index in 1..5 {
+            left.push(index);
+            left = stop(&mut hosts, &left, STEP * steps);
+        }
+        assert_eq!(stop(&mut hosts, &left, seconds(5)), [0; 0], "{copies}, {steps}");
+        (1..5).for_each(|index| hosts.all[index].host.leave());
+        hosts.run(seconds(1));
+        assert_eq!(hosts.members(), [1], "{copies}, {steps}");
+        assert!(
+            hosts.view().lost.is_empty() && hosts.has_copy(0, handle.value),
+            "{copies}, {steps}"
+        );
+    }
+}
+
+#[test]
+fn a_host_that_leaves_with_a_last_copy_leaves_its_group_lost() {
+    let mut hosts = Hosts::with(2, &Settings { copies: 1, ..Settings::default() });
+    let handle = hosts.put(1);
+    assert!(hosts.all[1].host.hand_over().is_err());
+    hosts.all[1].host.leave();
+    hosts.run(seconds(1));
+    assert!(hosts.view().lost.contains(&handle.value.group()));
+}

@@ -73,7 +73,7 @@ impl Sequencer {
             Request::Resign(node) => self.views.decide(Change::Expel(node)),
             Request::Emptied(node) => self.views.decide(Change::Dead(node)),
             Request::Frozen(address) => self.beats.hear_of_freeze(now, address),
-            Request::Leave { store } => self.views.leave(&table.view, store),
+            Request::Leave { store, empty } => self.views.leave(&table.view, store, empty),
             Request::Order(order) => {
                 // Its next repeat can then show that it is fresh, even if no host runs.
                 self.beats.call_for_one(now);

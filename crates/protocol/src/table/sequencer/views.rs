@@ -14,7 +14,7 @@ use std::{
 };
 
 use crate::{
-    Change, Flaw, NodeId, Settings, Time, View,
+    Change, Flaw, GroupId, NodeId, Settings, Time, View,
     table::{Changes, Difference, Entry, Join, Table},
 };
 
@@ -36,6 +36,8 @@ pub(super) struct Views {
     settings: Settings,
     /// Expulsions and deaths that need no more evidence.
     decided: Vec<Change>,
+    /// The empty groups of those that leave, each with the view since which its owner has had it.
+    left_empty: BTreeMap<GroupId, u64>,
     /// By store.
     joins: BTreeMap<u64, Join>,
     /// Each with whether it can wait.
@@ -46,8 +48,16 @@ pub(super) struct Views {
 
 impl Views {
     pub fn new(settings: &Settings) -> Self {
-        let (decided, joins, asked, rests_until, aimed_rest_until) = Default::default();
-        Self { settings: settings.clone(), decided, joins, asked, rests_until, aimed_rest_until }
+        let (decided, left_empty, joins, asked, rests_until, aimed_rest_until) = Default::default();
+        Self {
+            settings: settings.clone(),
+            decided,
+            left_empty,
+            joins,
+            asked,
+            rests_until,
+            aimed_rest_until,
+        }
     }
 
     pub fn decide(&mut self, change: Change) {
@@ -72,8 +82,9 @@ impl Views {
         self.rests_until = Time::ZERO;
     }
 
-    pub fn leave(&mut self, view: &View, store: u64) {
+    pub fn leave(&mut self, view: &View, store: u64, empty: Vec<(GroupId, u64)>) {
         self.joins.remove(&store);
+        self.left_empty.extend(empty);
         let own = view.known().filter(|(_, profile)| profile.store == store);
         own.for_each(|(node, _)| self.decide(Change::Dead(node)));
     }
@@ -111,6 +122,9 @@ impl Views {
         let is_dead = |node| !table.may_run(node) || changes.contains(&Change::Dead(node));
         self.joins.retain(|_, join| !join.former.is_some_and(is_dead));
         changes.extend(self.take_joins(view));
+        let empty =
+            take(&mut self.left_empty).into_iter().filter(|it| view.groups.contains_key(&it.0));
+        changes.extend(empty.map(|(group, owner_since)| Change::Vacate { group, owner_since }));
 
         let mut settled = Vec::new();
         let is_resting = now < self.aimed_rest_until;
@@ -182,10 +196,10 @@ impl Views {
     }
 }
 
-/// Joins, expulsions and deaths have requests and rules of their own.
+/// Joins, expulsions, deaths and goodbyes have requests and rules of their own.
 fn is_allowed(view: &View, change: &Change) -> bool {
     match change {
-        Change::Join(_) | Change::Expel(_) | Change::Dead(_) => false,
+        Change::Join(_) | Change::Expel(_) | Change::Dead(_) | Change::Vacate { .. } => false,
         Change::Undrain(node) => view.can_undrain(*node),
         _ => true,
     }

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
@@ -154,3 +155,21 @@ def test_why_warns_of_silent_holders_of_a_value_that_is_unavailable(start, conne
     with paused(cluster.nodes[0].pid):
         why = command("why", handle.id, node=cluster.nodes[1]).stdout
     assert "is unavailable" in why and "it may have more holders" in why
+
+
+def test_a_list_of_streams_that_is_cut_says_so_and_has_the_one_that_is_held_up(cluster, a):
+    for index in range(5):
+        a.writer(f"member/{index}", cursors=[str(it) for it in range(4000)]).close()
+    out = a.writer("ocean", keep=1, cursors=["zarr"])
+    out.append(0)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(out.append, 1)
+        try:
+            eventually(lambda: a.stats()["streams"]["ocean"]["held_up_by"], 60)
+            stats = a.stats()
+            assert (len(stats["streams"]), stats["streams_not_shown"]) == (4, 2)
+            for verb in "status", "ls":
+                shown = command(verb, node=cluster.nodes[0]).stdout
+                assert "2 more streams are not shown" in shown and 'its cursor "zarr"' in shown
+        finally:
+            a.reader("ocean", cursor="zarr").read().done()

@@ -212,7 +212,7 @@ pub fn status(target: &Target) -> Result<()> {
         if let Some(advice) = advice {
             writeln!(out, "{advice}")?;
         }
-        Ok(crate::streams::table(out, &status.streams)?)
+        Ok(crate::streams::table(out, &status.streams, status.streams_not_shown)?)
     })
 }
 
@@ -336,7 +336,7 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             let (size, age) = (size(ticket.nbytes), age(ticket.age_s));
             writeln!(out, "{}\t{size}\t{age}", ticket.name.unwrap_or_default())?;
         }
-        crate::streams::table(out, &inventory.streams)?;
+        crate::streams::table(out, &inventory.streams, inventory.streams_not_shown)?;
         Ok(crate::streams::sizes(out, &inventory.stream_bytes)?)
     })
 }

@@ -9,7 +9,11 @@ use moorings_daemon::report::StreamStatus;
 
 use crate::words::size;
 
-pub fn table(out: &mut dyn Write, streams: &BTreeMap<String, StreamStatus>) -> io::Result<()> {
+pub fn table(
+    out: &mut dyn Write,
+    streams: &BTreeMap<String, StreamStatus>,
+    not_shown: u64,
+) -> io::Result<()> {
     if !streams.is_empty() {
         writeln!(out, "\nSTREAM\tCURSOR\tITEMS\tLENT\tKEEP\tWHEN FULL\tWRITERS\tREADERS")?;
     }
@@ -21,6 +25,12 @@ pub fn table(out: &mut dyn Write, streams: &BTreeMap<String, StreamStatus>) -> i
         for (name, cursor) in &stream.cursors {
             writeln!(out, "\t{name}\t{}\t{}\t\t\t\t", cursor.lag, cursor.lent)?;
         }
+    }
+    if not_shown > 0 {
+        writeln!(
+            out,
+            "\n{not_shown} more streams are not shown; those with waiting writers come first, and then the longest"
+        )?;
     }
     hold_ups(streams).try_for_each(|line| writeln!(out, "\n{line}"))
 }

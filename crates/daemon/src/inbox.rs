@@ -42,7 +42,7 @@ pub enum Input {
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
     /// Gets no reply from a node that has no table.
-    Streams(mpsc::Sender<std::collections::BTreeMap<String, crate::report::StreamStatus>>),
+    Streams(mpsc::Sender<crate::admin::streams::Listed>),
     /// Gets one reply for each node, as soon as it is known.
     Ask {
         nodes: Vec<NodeId>,

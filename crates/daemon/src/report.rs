@@ -43,6 +43,8 @@ pub struct Status {
     /// The log has no leader or is in doubt, so what only names hold may be missing from all these.
     pub names_unread: bool,
     pub streams: BTreeMap<String, StreamStatus>,
+    /// How many more there are than one answer lists.
+    pub streams_not_shown: u64,
     pub hosts: BTreeMap<String, HostStatus>,
     pub absent: BTreeMap<String, AbsentKeeper>,
     pub repairs: Vec<Repair>,
@@ -270,6 +272,8 @@ pub struct Inventory {
     pub tickets: Vec<Ticket>,
     pub published: Vec<Ticket>,
     pub streams: BTreeMap<String, StreamStatus>,
+    /// How many more there are than one answer lists.
+    pub streams_not_shown: u64,
     /// Of the values that each stream's items and states hold.
     pub stream_bytes: BTreeMap<String, u64>,
     /// The ids of some of the values that [`Status`] counts under the same names.

@@ -15,6 +15,9 @@ const FOR_THE_CLUSTER: &[Metric<Status>] = &[
     ("lost_is_unknown", "Whether more may be lost, until `recover --accept`.", |s| {
         s.lost.is_none().into()
     }),
+    ("streams_not_shown", "Streams that have no metrics, since there are too many.", |s| {
+        s.streams_not_shown
+    }),
     ("frozen_nodes", "Nodes that wait for `moorings salvage`.", |s| s.log.frozen.len() as u64),
     ("absent_keepers", "Expelled hosts whose copies still count.", |s| s.absent.len() as u64),
     ("repairs", "Groups that are being copied to a new keeper.", |s| s.repairs.len() as u64),

@@ -205,7 +205,11 @@ impl Screen {
             ("READERS", Length(7)),
             ("CURSORS (LAG)", Fill(2)),
         ];
-        table("Streams".into(), columns, rows, area)
+        let title = match self.snapshot.status.streams_not_shown {
+            0 => "Streams".into(),
+            more => format!("Streams ({more} more are not shown)"),
+        };
+        table(title, columns, rows, area)
     }
 
     fn draw_values(&self, frame: &mut Frame, area: Rect) {

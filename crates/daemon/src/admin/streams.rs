@@ -1,6 +1,6 @@
 //! What operators are told of streams. It is from the table of the node that they ask.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use moorings_protocol::{
     streams::WhenFull,
@@ -34,14 +34,24 @@ pub struct CursorStatus {
     pub lent: u64,
 }
 
-pub fn describe_all(table: &Table) -> BTreeMap<String, StreamStatus> {
+#[derive(Default)]
+pub struct Listed {
+    pub streams: BTreeMap<String, StreamStatus>,
+    pub not_shown: u64,
+}
+
+/// If not all fit, it takes those whose writers wait, and then those with the most items.
+pub fn describe_all(table: &Table) -> Listed {
+    let mut all = Vec::from_iter(table.published.streams().starting(""));
+    all.sort_by_cached_key(|(_, it)| Reverse((it.waiting_writers() > 0, it.backlog())));
     let mut rows = 0;
-    let streams = table.published.streams().starting("").take_while(|(_, stream)| {
+    let shown = all.iter().take_while(|(_, stream)| {
         let has_room = rows < MOST_ROWS;
         rows += 1 + stream.cursors().len();
         has_room
     });
-    streams.map(|(name, stream)| (name.into(), describe(stream))).collect()
+    let streams = BTreeMap::from_iter(shown.map(|&(name, it)| (name.into(), describe(it))));
+    Listed { not_shown: (all.len() - streams.len()) as u64, streams }
 }
 
 fn describe(stream: &Stream) -> StreamStatus {

@@ -355,6 +355,7 @@ impl<'a> Cluster<'a> {
             |id: &&_| Reach::of(**id, view, &surveyed.missing) == Some(Reach::Unavailable);
         let unavailable_groups = view.groups.keys().filter(is_unavailable).count() as u64;
         let is_loss_counted = self.log.standing().is_loss_counted;
+        let listed = self.inbox.ask(Input::Streams).unwrap_or_default();
         let status = Status {
             cluster: view.cluster.to_string(),
             view: view.number,
@@ -372,7 +373,8 @@ impl<'a> Cluster<'a> {
             unavailable_names: surveyed.unavailable.names.len() as u64,
             lost_names: surveyed.lost.names.len() as u64,
             names_unread,
-            streams: self.inbox.ask(Input::Streams).unwrap_or_default(),
+            streams: listed.streams,
+            streams_not_shown: listed.not_shown,
             absent: absent.collect(),
             repairs: repairs.collect(),
             bytes_in_one_rack: spare_room::bytes_in_one_rack(view, &room),
@@ -437,12 +439,14 @@ impl<'a> Cluster<'a> {
             });
         let [tickets, published] = [tickets, published].map(|all| Ticket::oldest(all, page));
         let late_hosts = names(&surveyed.missing, false);
+        let listed = self.inbox.ask(Input::Streams).unwrap_or_default();
         Ok(Inventory {
             values,
             tickets,
             published,
             stream_bytes,
-            streams: self.inbox.ask(Input::Streams).unwrap_or_default(),
+            streams: listed.streams,
+            streams_not_shown: listed.not_shown,
             undescribed,
             unavailable,
             lost,

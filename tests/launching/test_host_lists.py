@@ -1,6 +1,7 @@
 """`moorings run` with a list of hosts, under each version of Open MPI."""
 
 import os
+import socket
 import subprocess
 import sys
 import tempfile
@@ -51,6 +52,8 @@ WAYS_TO_PASS_ON = {
         (["a*4,b", "c[1-2]*2"], "a b c1 c2"),
         (["a:2:eth0", "b : 2", "c:2 ifhn=c-ib"], "a b c"),
         (["a", "A"], "A"),
+        (["a:4:ifhn=a-ib", "b:ppn=4", "c:"], "a b c"),
+        (["localhost", "a", "127.0.0.1", socket.gethostname()], f"{socket.gethostname()} a"),
     ],
 )
 def test_a_list_gives_each_host_once(lines, names):
@@ -70,6 +73,10 @@ def test_a_list_that_cannot_be_read_is_refused(text):
         (b"[::1]:4", "IPv6"),
         ("c1\r\nc2\r\n".encode("utf-16"), "UTF-16"),
         (b"c1;c2", "'c1;c2'"),
+        # As LSF's `bjobs` and Torque's `-l nodes=` have them.
+        (b"c1:c2:c3", "'c1:c2:c3'"),
+        (b"c1:ppn=4+c2:ppn=4", "'c1:ppn=4.c2'"),
+        (b"c1:4:c2:4", "'c1:4:c2'"),
         (b"c1\n^c2", r"'\^c2'"),
         (b"+n0", r"'\+n0'"),
         (b"c1\n4\n", "'4'"),
@@ -80,6 +87,23 @@ def test_a_list_that_cannot_be_read_is_refused(text):
 def test_what_is_no_host_is_refused_with_its_cause(file, cause):
     with pytest.raises(moorings.Refused, match=cause):
         host_names(text_of(file).splitlines())
+
+
+@isolated
+def test_a_hosts_short_and_long_names_count_once(tmp_path):
+    (tmp_path / "hosts").write_text("10.9.0.1 c1 c1.site\n10.9.0.2 c2\n10.9.0.3 c2.elsewhere\n")
+    shell(f"mount --bind {tmp_path}/hosts /etc/hosts")
+    assert host_names(["c1,c1.site,c2,c2.elsewhere"]) == ["c1.site", "c2", "c2.elsewhere"]
+
+
+def test_a_time_limit_for_the_jobs_own_runs_is_not_for_its_nodes(monkeypatch):
+    need("mpirun")
+    for name, value in (MPI_SETTINGS | {"MPIEXEC_TIMEOUT": "1"}).items():
+        monkeypatch.setenv(name, value)
+    model = "import os, time, moorings; time.sleep(3); moorings.connect().publish('day', 1)\n"
+    model += "print(os.environ['MPIEXEC_TIMEOUT'])"
+    words = ["--host-list=localhost", "--interface=lo", "--memory=64MiB", "--"]
+    assert command("run", *words, sys.executable, "-c", model).stdout == "1\n"
 
 
 CORES_OF_NODE = """

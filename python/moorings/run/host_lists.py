@@ -3,9 +3,11 @@
 What is known to follow a host is passed over. Every other word must be a host, or is refused.
 """
 
+import contextlib
 import itertools
 import re
-from collections.abc import Iterable, Iterator
+import socket
+from collections.abc import Container, Iterable, Iterator
 
 from ..errors import Refused
 
@@ -32,7 +34,7 @@ WORD = re.compile(r"(?:\[[^\]\s]*\]|[^\s,])+")
 # PBS joins hosts with `+`.
 PLUS_BEFORE_A_HOST = re.compile(r"(/[\d*,-]+)\+")
 # MPICH's `a:4` or `a:4:ifhn=b`, Intel's `a:4:eth0`, Slurm's `a*4`, and PBS's `a/0*4`.
-COUNT = re.compile(r"(?::.*|\*\d+|/[\d*-]+)$")
+COUNT = re.compile(r"(?:(?::\d+(?::[\w.-]+)?)?(?::\w+=[\w.-]*)*:?|\*\d+|/[\d*-]+)$")
 IPV6 = re.compile(r"::|(?:[0-9a-fA-F]{1,4}:){7}")
 BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]")
 HOST = re.compile(r"(?:[^@]+@)?(?!\d+(?:\.\d+){0,2}$)\w[\w.-]*", re.ASCII)
@@ -59,7 +61,19 @@ def host_names(lines: Iterable[str]) -> list[str]:
             "or put commas between them"
         )
     # Two nodes can't share a host, and its name has no case.
-    return list({name.lower(): name for name in names}.values())
+    spellings = {name.lower(): name for name in names}
+    return list({identity(it, spellings): name for it, name in spellings.items()}.values())
+
+
+def identity(name: str, listed: Container[str]) -> str:
+    """One for all of a host's names, as far as that can be told without looking every host up."""
+    if name in ("localhost", "127.0.0.1", here := socket.gethostname().lower()):
+        return here.partition(".")[0]
+    if (short := name.partition(".")[0]) != name and short in listed:
+        with contextlib.suppress(OSError, UnicodeError):
+            if socket.gethostbyname(short) == socket.gethostbyname(name):
+                return short
+    return name
 
 
 def slurm_names(hosts: str) -> list[str]:

@@ -30,6 +30,8 @@ OF_THE_ALLOCATION = re.compile(
     r"SLURM_(CONF|CONF_SERVER|JWT|SACK_\w+|CLUSTER_NAME|WORKING_CLUSTER|HET_SIZE|CONTAINER|SPANK_\w+"
     r"|JOB_?ID|JOB_NODELIST|JOB_CPUS_PER_NODE|NODE_ALIASES)(_HET_GROUP_\d+)?"
 )
+# A job sets these for each run of its model. The nodes' mpirun would then kill them all.
+TIME_LIMITS = re.compile(r"MPIEXEC_TIMEOUT(_SIGNAL)?|I_MPI_(JOB|MPIEXEC)_TIMEOUT(_SIGNAL)?")
 OPEN_MPI_4_FILE = Path(__file__).with_name("open-mpi.conf")
 # What starts the daemon on each host, in Open MPI 4 and 5.
 LAUNCH_AGENTS = {"OMPI_MCA_orte_launch_agent": "orted", "PRTE_MCA_prte_launch_agent": "prted"}
@@ -162,7 +164,8 @@ def memory_of(jobs: list[str]) -> dict[str, int]:
 
 def mpirun(program: str | None, lines: Iterable[str], outlasts_warnings: bool) -> Launcher:
     words, names = words_of(program or "mpirun"), host_names(lines)
-    version, environment = output(words[0], "--version"), dict(os.environ)
+    version = output(words[0], "--version")
+    environment = {it: value for it, value in os.environ.items() if not TIME_LIMITS.fullmatch(it)}
     if "Open MPI" in version or "OpenRTE" in version:
         options = ["--host", ",".join(names), "--map-by", "node", "--bind-to", "none"]
         if outlasts_warnings:

@@ -264,6 +264,11 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
     address = address_of(interface) if interface else launcher.channel.stream.getsockname()[0]
     try:
         directory.mkdir(mode=0o700)
+    except FileExistsError:
+        raise Refused(
+            f"another of the job's nodes has {directory}. Either the list of hosts has this one "
+            "under two names, or hosts share that disk; give a --directory that each has to itself"
+        ) from None
     except OSError as error:
         raise Refused(f"{error}; give a --directory that each host has to itself") from None
     with contextlib.ExitStack() as stack:

@@ -15,6 +15,7 @@ import psutil
 import pytest
 
 import moorings
+from moorings._launch._local_node import Supervisor
 from moorings._launch import _cluster, _local_node
 from moorings._launch._cluster import await_acquainted
 from support import FOUND, MB, MOORINGS, arbiter_of, command, demand, eventually, is_gone, script
@@ -318,3 +319,20 @@ def test_up_tells_of_each_death_though_its_log_is_full():
 
     wrong = scene()
     demand(not wrong, wrong)
+
+
+def test_the_supervisor_outlasts_a_storm_of_ended_children():
+    """Each end is a SIGCHLD. Its nodes here are only `cat`, since a thousand would not fit."""
+    supervisor = Supervisor()
+    with open(os.devnull, "w") as nowhere:
+        for _ in range(300):
+            supervisor.order({"start": ["cat"]}, nowhere.fileno(), nowhere.fileno())
+    process = psutil.Process(supervisor._process.pid)
+    eventually(lambda: len(process.children()) == 300, 60)
+    for _ in range(200_000):
+        os.kill(process.pid, signal.SIGCHLD)
+    for child in process.children()[1:]:
+        child.kill()
+    eventually(lambda: len(process.children()) == 1, 60)
+    supervisor.stop()
+    assert supervisor._process.returncode == 0

@@ -156,8 +156,17 @@ def serve(launcher: int, nodes: list[Process]) -> None:
     lifeline, held_open = os.pipe()
     arbiter, follows = None, True
     suspended: list[Process] = []
+    # A handler that did the reaping would enter itself when many nodes end at once.
+    ends, tells_of_ends = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.set_wakeup_fd(tells_of_ends, warn_on_full_buffer=False)
+    signal.signal(signal.SIGCHLD, lambda *_: None)
     while os.getppid() == launcher:
-        if not select.select([requests], [], [], POLL_SECONDS)[0]:
+        ready = select.select([requests.fileno(), ends], [], [], POLL_SECONDS)[0]
+        if ends in ready:
+            os.read(ends, 1 << 16)
+            for node in nodes:
+                node.poll()
+        if requests.fileno() not in ready:
             if follows:
                 follow_launcher(nodes, suspended)
             if arbiter and not suspended:
@@ -201,7 +210,6 @@ def main(launcher: str, directory: str, ending: str) -> None:
     # A batch system sends these to all of a job, to warn it. The nodes inherit this.
     for warning in (signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(warning, signal.SIG_IGN)
-    signal.signal(signal.SIGCHLD, lambda *_: [node.poll() for node in nodes])
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     if ending == "hand-over":
         # Only these stop such nodes, which would inherit the launcher's mask.
@@ -210,6 +218,7 @@ def main(launcher: str, directory: str, ending: str) -> None:
         serve(int(launcher), nodes)
     finally:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         has_failed = stop(nodes, ending == "hand-over")
         shutil.rmtree(directory, ignore_errors=True)
         if has_failed:

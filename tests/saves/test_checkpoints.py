@@ -155,6 +155,18 @@ def test_room_for_two_saves_is_enough_and_less_fails_at_the_start(job, folder_on
     assert first.day == 0 and saved_day(folder_on_a_disk) == 3
 
 
+@pytest.mark.parametrize("limit, lack", [("size=3M", "bytes"), ("nr_inodes=800", "files")])
+@isolated
+def test_the_room_for_small_values_is_counted_in_blocks_and_files(
+    job, folder_on_a_disk, tmp_path, limit, lack
+):
+    (disk := folder_on_a_disk.parent).mkdir()
+    shell(f"mount -t tmpfs -o {limit} none {disk}")
+    job(tiles=(500, 100)).end()
+    (cramped := job(tiles=(500, 100))).end(125)
+    assert cramped.day == 0 and f"more {lack}, and its last save took" in cramped.said()
+
+
 @isolated
 def test_a_reader_cannot_keep_the_last_save_from_its_room(
     job, folder_on_a_disk, monkeypatch, tmp_path

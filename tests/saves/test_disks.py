@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import venv
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -160,6 +161,30 @@ def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(start, tm
         getattr(saver, fate)()
         with Job(folder, tmp_path / "third", before=NO_LOCKS) as third:
             assert third.day == day, third.said()
+
+
+def test_a_job_waits_for_a_save_whose_lock_holds_only_on_another_host(start, tmp_path):
+    """As on Lustre with `localflock`. The job's own lock succeeds, and so does that of the save."""
+    need("strace")
+    folder, disk = tmp_path / "saves", ["strace", "-f", "--seccomp-bpf", "-o/dev/null"]
+    with moorings.connect(node := start(2).nodes[0].address) as worker:
+        worker.publish("ocean", (1, []))
+    stall = [*disk, "-etrace=/^rename", "-einject=/^rename:delay_enter=600s:when=1"]
+    with psutil.Popen([*stall, MOORINGS, "save", f"--node={node}", folder]) as tracer:
+        try:
+            eventually(lambda: any(folder.glob("partial-*/manifest.json")), 60)
+            (said := tmp_path / "said").touch()
+            with ThreadPoolExecutor() as pool:
+                elsewhere = [*disk, "-etrace=flock", "-einject=flock:retval=0"]
+                starting = pool.submit(Job, folder, said, before=elsewhere)
+                eventually(lambda: starting.done() or "under way" in said.read_text(), 60)
+                # This is the step that the save is about to take.
+                next(folder.glob("partial-*")).rename(folder / "save-000001")
+        finally:
+            for process in [*tracer.children(), tracer]:
+                process.kill()
+    with starting.result() as job:
+        demand(job.day == 2, job.said())
 
 
 @pytest.mark.slow

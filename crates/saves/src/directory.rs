@@ -179,17 +179,16 @@ pub(super) fn check_is_for_saves(directory: &Path) -> Result<()> {
     })
 }
 
-/// Is let go of even if a forked child has the file open.
+/// It may hold on this host only, or on none, with no sign of that. So it proves that somebody is there, but
+/// never that nobody is. It is let go of even if a forked child has the file open.
 pub(super) struct Lock {
     file: File,
-    is_real: bool,
 }
 
 impl Lock {
     /// `None` if another has it. On a disk that has no locks, everybody gets one.
     fn take(file: File, how: FlockOperation) -> Option<Self> {
-        let taken = flock(&file, how);
-        (taken != Err(Errno::WOULDBLOCK)).then(|| Self { file, is_real: taken.is_ok() })
+        (flock(&file, how) != Err(Errno::WOULDBLOCK)).then(|| Self { file })
     }
 
     /// Keeps later saves from removing this one.
@@ -216,14 +215,14 @@ pub(super) enum IfBusy {
 pub(super) struct Unfinished {
     pub path: PathBuf,
     pub earlier: Listing,
-    lock: Option<(Lock, Option<Pulse>)>,
+    lock: Option<(Option<Pulse>, Lock)>,
 }
 
 impl Unfinished {
     pub fn begin(directory: &Path, if_busy: IfBusy) -> Result<Self> {
         make_durably(directory)?;
         let lock = lock(directory, if_busy)?;
-        let pulse = if lock.is_real { None } else { Pulse::start(&lock.file) };
+        let pulse = Pulse::start(&lock.file);
         let path = directory.join(partial_name());
         let clear = || {
             let partial = Listing::of(directory)?.partial;
@@ -233,7 +232,7 @@ impl Unfinished {
         // Once for the room, and again for whoever has begun meanwhile: any later one will fail this.
         clear()?;
         folder_maker().create(&path).map_err(|why| cannot_write(&path, &why))?;
-        Ok(Self { earlier: clear()?, path, lock: Some((lock, pulse)) })
+        Ok(Self { earlier: clear()?, path, lock: Some((pulse, lock)) })
     }
 
     /// Every file and inner folder must have been synced.
@@ -373,30 +372,30 @@ fn busy(directory: &Path) -> String {
     format!("another save to {} is under way", directory.display())
 }
 
-/// `None` if another save has the lock, and is stuck. With no locks, only its growth and its beats tell
-/// a save from what a killed one left, so those are watched for so long.
+/// `None` if another save has the lock, and is stuck. Only its growth and its beats tell a save
+/// on another host from what a killed one left, so those are watched for so long.
 fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
     let (path, mut standstill) = (directory.join(LOCK), Standstill::new());
-    let (mut written_at_first, mut has_said) = (None, false);
+    let (mut at_first, mut has_said) = (None, false);
     let mut silence = Standstill::new();
     loop {
         let lock = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
         let partial = Listing::of(directory)?.partial;
-        if lock.as_ref().is_some_and(|it| it.is_real || partial.is_empty()) {
+        if lock.is_some() && (partial.is_empty() || pulse::has_ended_here(&path)) {
             return Ok(lock);
         }
         let written = partial.iter().map(|it| bytes_in(it)).sum();
-        let has_grown = written != *written_at_first.get_or_insert(written);
-        if (lock.is_none() || has_grown) && !std::mem::replace(&mut has_said, true) {
+        let beaten_at = lock.as_ref().and_then(|it| it.file.metadata().ok()).map(|it| it.mtime());
+        let lives = (written, beaten_at) != *at_first.get_or_insert((written, beaten_at));
+        if (lock.is_none() || lives) && !std::mem::replace(&mut has_said, true) {
             remark(&format!("waiting, since {}", busy(directory)));
         }
         let still_for = standstill.length_at(written);
         if still_for > STUCK_AFTER {
             return Ok(None);
         }
-        if let Some(Lock { file, .. }) = &lock {
-            let beaten_at = file.metadata().map_or(0, |it| it.mtime() as u64);
-            if silence.length_at(beaten_at).min(still_for) > watch_for {
+        if lock.is_some() {
+            if silence.length_at(beaten_at.unwrap_or(0) as u64).min(still_for) > watch_for {
                 return Ok(lock);
             }
             thread::sleep(LOCK_WITHIN);
@@ -409,10 +408,9 @@ fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
 pub(super) fn await_any_save(directory: &Path) -> Result<()> {
     make_durably(directory)?;
     let turn = await_turn(directory, WATCH_AT_START_FOR)?;
-    let lock =
+    let _lock =
         turn.ok_or_else(|| refused(format!("{}; wait for it, or end it", stuck(directory))))?;
-    if !lock.is_real
-        && let Some(partial) = Listing::of(directory)?.partial.pop()
+    if let Some(partial) = Listing::of(directory)?.partial.pop()
         && let Some(host) = pulse::host_if_alive(&directory.join(LOCK))
     {
         return Err(refused(format!(

@@ -1,4 +1,4 @@
-//! How a save shows that it lives, on a disk that has no locks.
+//! How a save shows that it lives, to hosts that may not see its lock.
 //!
 //! It touches the lock's file, and writes there a port on which it listens. Nothing is ever said on that
 //! port. But the kernel accepts for a process that is suspended, and refuses for one that has been killed.
@@ -41,23 +41,40 @@ impl Pulse {
 }
 
 fn listen(mut lock: &File) -> io::Result<TcpListener> {
+    // First, so that no failure leaves the port of an earlier save there.
+    lock.set_len(0)?;
     let anywhere: [SocketAddr; 2] =
         [(Ipv6Addr::UNSPECIFIED, 0).into(), (Ipv4Addr::UNSPECIFIED, 0).into()];
     let port = TcpListener::bind(&anywhere[..])?;
     // Every caller stays in its queue.
     rustix::net::listen(&port, i32::MAX)?;
-    lock.set_len(0)?;
     lock.write_all(format!("{} {}\n", host_name(), port.local_addr()?.port()).as_bytes())?;
     lock.sync_data().map(|()| port)
 }
 
 /// The host of the save that last had this lock, if its process is still there.
 pub(super) fn host_if_alive(lock: &Path) -> Option<String> {
+    let (host, port) = writer_of(lock)?;
+    let route = if host == host_name() { "localhost" } else { &host };
+    let mut addresses = (route, port).to_socket_addrs().ok()?;
+    addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_WITHIN).is_ok()).then_some(host)
+}
+
+/// Whether the save that last had this lock was on this host, and is over. Another host's refusal
+/// proves nothing, since it may be a firewall's.
+pub(super) fn has_ended_here(lock: &Path) -> bool {
+    writer_of(lock).is_some_and(|(host, port)| {
+        host == host_name()
+            && TcpStream::connect_timeout(&(Ipv4Addr::LOCALHOST, port).into(), CONNECT_WITHIN)
+                .is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
+            && host_if_alive(lock).is_none()
+    })
+}
+
+fn writer_of(lock: &Path) -> Option<(String, u16)> {
     let text = fs::read_to_string(lock).ok()?;
     let (host, port) = text.lines().last()?.split_once(' ')?;
-    let route = if host == host_name() { "localhost" } else { host };
-    let mut addresses = (route, port.parse::<u16>().ok()?).to_socket_addrs().ok()?;
-    addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_WITHIN).is_ok()).then(|| host.into())
+    Some((host.into(), port.parse().ok()?))
 }
 
 fn host_name() -> String {

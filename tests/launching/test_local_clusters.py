@@ -15,9 +15,9 @@ import psutil
 import pytest
 
 import moorings
-from moorings._launch._local_node import Supervisor
 from moorings._launch import _cluster, _local_node
 from moorings._launch._cluster import await_acquainted
+from moorings._launch._local_node import Supervisor
 from support import FOUND, MB, MOORINGS, arbiter_of, command, demand, eventually, is_gone, script
 
 

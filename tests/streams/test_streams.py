@@ -58,7 +58,8 @@ def test_an_item_and_a_state_can_be_any_object_of_any_size(a, b, size):
         item = reader.read(timeout=LONG)
         assert (item.number, item.step, item.attempt, item.missed) == (0, -3, 1, 0)
         item.done(state=item.body)
-        item.done(state="a repeat stores nothing")
+        with pytest.raises(Refused, match="state was not stored"):
+            item.done(state="another")
         assert reader.state["data"] == data
         assert drain(reader) == [data]
     del item, reader

@@ -41,8 +41,8 @@ def row(rank, value, width=3000):
     return {"sst": Tile(np.full((1, width), float(value)), (rank, 0), (4, width))}
 
 
-def write_rows(writers, step):
-    for rank, writer in enumerate(writers):
+def write_rows(writers, step, first=0):
+    for rank, writer in enumerate(writers[first:], first):
         writer.write(row(rank, step), step=step, timeout=SECONDS)
 
 
@@ -200,7 +200,7 @@ def test_a_signal_while_rank_0s_values_are_pickled_only_interrupts_the_write(tea
         with pytest.raises(ZeroDivisionError):
             writers[0].write(fields, step=0)
         writers[0].write(fields, step=0, timeout=SECONDS)
-    write_rows(writers, 0)
+    write_rows(writers, 0, first=1)
     close(writers)
     assert steps_in(a.reader("ocean", cursor="out")) == [0]
 
@@ -210,7 +210,7 @@ def test_a_write_that_timed_out_while_it_took_another_workers_handle_is_repeated
     with paused(cluster.nodes[1].pid), pytest.raises((moorings.Timeout, moorings.Unavailable)):
         writers[0].write(fields, step=0, timeout=0.1)
     writers[0].write(fields, step=0, timeout=SECONDS)
-    write_rows(writers, 0)
+    write_rows(writers, 0, first=1)
     close(writers)
     assert steps_in(b.reader("ocean", cursor="out")) == [0]
 
@@ -384,9 +384,10 @@ def test_an_opening_that_is_refused_is_refused_on_every_rank(teams):
 
 
 def test_a_tile_inside_another_object_is_refused(a):
-    with moorings.Team(a, [a.id]).writer("ocean", cursors=["out"]) as out:
+    out = moorings.Team(a, [a.id]).writer("ocean", cursors=["out"])
+    for call in lambda: out.write({"nested": row(0, 0)}), out.close:
         with pytest.raises(moorings.Refused, match="only a team's writer takes a Tile"):
-            out.write({"nested": row(0, 0)})
+            call()
 
 
 def test_asyncio_has_the_same(cluster):

@@ -28,7 +28,7 @@ use super::{
 
 /// A team's own calls and all its plans' runs. They are numbered together, and made one at a time.
 pub(super) struct Series {
-    pub ranks: Ranks,
+    pub ranks: Arc<Ranks>,
     state: Mutex<State>,
 }
 
@@ -91,7 +91,7 @@ pub struct Turn<'a> {
 }
 
 impl Series {
-    pub fn new(ranks: Ranks) -> Arc<Self> {
+    pub fn new(ranks: Arc<Ranks>) -> Arc<Self> {
         Arc::new(Self { ranks, state: Mutex::new(State::Idle) })
     }
 

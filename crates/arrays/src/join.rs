@@ -13,7 +13,7 @@ use std::{
 
 use moorings_client::{
     Error, ErrorKind, Result, Select, Tag, To, Wait, Worker, WorkerId,
-    layers::{nonsense, refused, sleep},
+    layers::{Ranks, nonsense, refused, sleep},
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,7 @@ impl Team {
                 "a team to join has a name of 1 to {MOST_NAME_BYTES} bytes"
             )));
         }
+        Ranks::give_up_joined(worker, name);
         let seat =
             Worker::take_over(Some(worker.address()), &seat_name(name, rank as usize), wait)?;
         let joining =
@@ -214,8 +215,7 @@ impl Joining<'_> {
     }
 
     fn make(&self, id: u64, ids: Vec<WorkerId>) -> Result<Offered> {
-        let ids = Vec::from_iter(ids.into_iter().map(To::Id));
-        Ok(Offered(Some(Team::new(self.worker, &ids, &format!("{} {id:016x}", self.name))?)))
+        Ok(Offered(Some(Team::joined(self.worker, ids, self.name, id)?)))
     }
 
     fn tell(&self, seat: WorkerId, id: u64, word: &Word, wait: Wait) -> Result<()> {

@@ -116,7 +116,7 @@ impl Routes {
         has: Vec<Dims<u64>>,
         Route { wanted, mut neighbours }: Route,
     ) -> Result<Self> {
-        let Ranks { ref ids, rank, .. } = calls.ranks;
+        let Ranks { ref ids, rank, .. } = *calls.ranks;
         let fit = |parts: &[Section], shapes: &[Dims<u64>]| {
             parts
                 .iter()

@@ -9,8 +9,7 @@ use moorings_client::{
     Error, ErrorKind, Handle, Message, Order, Result, Select, StartedPut, To, Value, Wait,
     awake_time,
     layers::{
-        Ending, Heading, Packing, Ranks, has_gone, nonsense, out_of_step, refused, reported,
-        without_pausing,
+        Ending, Heading, Packing, Ranks, nonsense, out_of_step, refused, reported, without_pausing,
     },
 };
 
@@ -158,10 +157,10 @@ impl Line<'_> {
                 self.awaited.borrow_mut().extend(all[index..].iter().rev());
             }
             let message = worker.recv_selected(select, self.wait).map_err(|error| {
-                if error.kind == ErrorKind::PeerGone { has_gone(rank) } else { error }
+                if error.kind == ErrorKind::PeerGone { self.ranks.has_gone(rank) } else { error }
             })?;
             if message.handles.iter().any(Handle::went_with_its_sender) {
-                return Err(has_gone(rank));
+                return Err(self.ranks.has_gone(rank));
             }
             self.awaited.borrow_mut().pop();
             self.check_heading(rank, Heading::of(&message.body).ok_or_else(garbled)?)?;

@@ -93,11 +93,22 @@ impl Team {
     pub fn new(worker: &Worker, ids: &[To], name: &str) -> Result<Self> {
         worker.check()?;
         let ids = ids.iter().map(|to| worker.id_in(*to)).collect::<Result<Vec<_>>>()?;
-        let rank = ids.iter().position(|id| *id == worker.worker_id());
-        let are_distinct = rustc_hash::FxHashSet::from_iter(&ids).len() == ids.len();
-        let rank = rank.filter(|_| are_distinct);
-        let rank = rank.ok_or_else(|| refused("a team has each worker once, this one too"))?;
+        let rank = Self::rank_of(worker, &ids)?;
         Ok(Self(Series::new(Ranks::new(worker, ids, rank, name))))
+    }
+
+    /// `id` tells it from every other that has joined under this name.
+    pub(crate) fn joined(worker: &Worker, ids: Vec<WorkerId>, name: &str, id: u64) -> Result<Self> {
+        worker.check()?;
+        let rank = Self::rank_of(worker, &ids)?;
+        Ok(Self(Series::new(Ranks::joined(worker, ids, rank, name, id))))
+    }
+
+    fn rank_of(worker: &Worker, ids: &[WorkerId]) -> Result<usize> {
+        let rank = ids.iter().position(|id| *id == worker.worker_id());
+        let are_distinct = rustc_hash::FxHashSet::from_iter(ids).len() == ids.len();
+        let rank = rank.filter(|_| are_distinct);
+        rank.ok_or_else(|| refused("a team has each worker once, this one too"))
     }
 
     pub fn rank(&self) -> usize {
@@ -181,8 +192,11 @@ impl Team {
         own: Result<(String, Terms)>,
         wait: Wait,
     ) -> Result<Ready<'static, (Arc<TeamWriter>, Option<i64>)>> {
-        let question =
-            own.map(|(name, terms)| Question::Writer(name, Terms { is_team: true, ..terms }));
+        let question = own.map(|(name, mut terms)| {
+            // A set's order differs from process to process.
+            terms.cursors.sort_unstable();
+            Question::Writer(name, Terms { is_team: true, ..terms })
+        });
         let given = question.as_ref().map(|it| it.given_with(None));
         self.0.attempt("writer", None, given, wait, |line, progress: &mut Progress| {
             if progress.writer.is_none() {

@@ -2,7 +2,7 @@
 
 use std::{
     ffi::c_char,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use moorings_arrays::{FieldWriter, KnownLayouts, ReceivedStep};
@@ -120,8 +120,8 @@ impl moorings_reader {
 }
 
 impl Reading {
-    fn items(&self) -> MutexGuard<'_, Vec<Loan>> {
-        self.items.lock().unwrap_or_else(PoisonError::into_inner)
+    fn items(&self) -> Result<MutexGuard<'_, Vec<Loan>>> {
+        Ok(self.reader.worker().lock(&self.items)?)
     }
 }
 
@@ -148,7 +148,7 @@ impl moorings_item {
         let item = item.filter(|it| it.found);
         let item = item.ok_or_else(|| refused("there is no item; look at its `found` first"))?;
         let is_it = |it: &&mut Loan| (it.0.number(), it.0.attempt()) == (item.number, item.attempt);
-        let found = item.reader.get()?.items().iter_mut().find(is_it).map(visit);
+        let found = item.reader.get()?.items()?.iter_mut().find(is_it).map(visit);
         found.ok_or_else(|| refused("this item's loan had ended when its reader last read"))
     }
 
@@ -290,9 +290,9 @@ pub unsafe extern "C" fn moorings_next_item(
     let item = unsafe { Out::new(item) };
     answer(item, || {
         let reading = reader.get()?;
-        reading.items().retain(|(item, _)| !reading.is_plot && item.is_open());
+        reading.items()?.retain(|(item, _)| !reading.is_plot && item.is_open());
         let Some(item) = reading.reader.read(wait(timeout))? else { return Ok(Default::default()) };
-        reading.items().push((item.clone(), None));
+        reading.items()?.push((item.clone(), None));
         Ok(moorings_item {
             reader,
             found: true,
@@ -367,7 +367,7 @@ pub unsafe extern "C" fn moorings_reader_state(
         let status = moorings_status::MOORINGS_NOT_FOUND;
         let none =
             || Error { status, message: "no `done` has stored a state for this cursor".into() };
-        open(&*reader.get()?.reader.state().ok_or_else(none)?, Wait::FOREVER)
+        open(&*reader.get()?.reader.state()?.ok_or_else(none)?, Wait::FOREVER)
     })
 }
 

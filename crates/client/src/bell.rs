@@ -19,7 +19,7 @@ use std::{
 
 use moorings_shm::{WorkerSession, clear_of_streams, socket};
 
-use crate::{Error, ErrorKind, Result, Worker};
+use crate::{Error, ErrorKind, Result, Worker, layers::sleeper::Woken};
 
 /// A descriptor that becomes readable when a task may be due.
 pub struct Bell {
@@ -28,22 +28,26 @@ pub struct Bell {
     process: u32,
     is_dropped: Arc<AtomicBool>,
     shared: Arc<WorkerSession>,
+    woken: Woken,
 }
 
 impl Bell {
     pub fn new(worker: &Worker) -> Result<Self> {
-        Self::start(worker.session().shared.clone()).map_err(|error| {
-            let message = format!("could not start a thread ({error}); check `ulimit -a`");
-            Error::new(ErrorKind::Unavailable, message)
-        })
+        Self::start(worker.session().shared.clone(), worker.session().woken.clone()).map_err(
+            |error| {
+                let message = format!("could not start a thread ({error}); check `ulimit -a`");
+                Error::new(ErrorKind::Unavailable, message)
+            },
+        )
     }
 
-    fn start(shared: Arc<WorkerSession>) -> io::Result<Self> {
+    fn start(shared: Arc<WorkerSession>, woken: Woken) -> io::Result<Self> {
         let pair = || UnixStream::pair().map(|(heard, rung)| [heard.into(), rung.into()]);
         let [heard, rung] = clear_of_streams(pair)?.map(UnixStream::from);
         heard.set_nonblocking(true).and(rung.set_nonblocking(true))?;
         let (rung, process, is_dropped) = (Arc::new(rung), process::id(), Arc::default());
-        let bell = Self { heard, rung: rung.clone(), process, is_dropped, shared: shared.clone() };
+        let bell =
+            Self { heard, rung: rung.clone(), process, is_dropped, shared: shared.clone(), woken };
         let (is_dropped, mut count) = (bell.is_dropped.clone(), shared.news_signal().wake_count());
         thread::Builder::new().name("moorings-bell".into()).spawn(move || {
             while !is_dropped.load(SeqCst) {
@@ -60,6 +64,11 @@ impl Bell {
         if self.process == process::id() {
             _ = socket::send(&self.rung, &[0], &[]);
         }
+    }
+
+    /// Those of the tasks that [sleep](crate::Task::sleeps_as) and are due. Each is listed until it has run.
+    pub fn woken(&self) -> Vec<u64> {
+        if self.process == process::id() { self.woken.numbers().clone() } else { Vec::new() }
     }
 
     /// Call this before asking the tasks whether they are due.

@@ -33,6 +33,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 thread_local! {
     /// The task whose stack this thread is on, or null.
     static RUNNING: Cell<*const Running<'static>> = const { Cell::new(ptr::null()) };
+    /// From a task that is pausing, to whoever resumed it.
+    static SLEEPS_AS: Cell<Option<u64>> = const { Cell::new(None) };
     /// Mapping a stack costs more than all the rest of a task.
     static SPARE_STACK: Cell<Option<DefaultStack>> = const { Cell::new(None) };
 }
@@ -65,6 +67,7 @@ pub struct Task<T> {
     coroutine: Option<Coroutine<Order, Pause, T>>,
     /// Of the process that made it.
     generation: u64,
+    sleeps_as: Option<u64>,
     _counted: Counted,
 }
 
@@ -118,7 +121,12 @@ impl<T: 'static> Task<T> {
             RUNNING.set(ptr::from_ref(&running).cast());
             call()
         });
-        Ok(Self { coroutine: Some(coroutine), generation: fork::generation(), _counted })
+        Ok(Self {
+            coroutine: Some(coroutine),
+            generation: fork::generation(),
+            sleeps_as: None,
+            _counted,
+        })
     }
 }
 
@@ -130,7 +138,14 @@ impl<T> Task<T> {
 
     /// Panics if it is done or inherited.
     pub fn resume(&mut self) -> Progress<T> {
-        self.give(Order::Run)
+        let progress = self.give(Order::Run);
+        self.sleeps_as = SLEEPS_AS.take();
+        progress
+    }
+
+    /// If it has a number, it is due only once the bell [lists](crate::Bell::woken) that.
+    pub fn sleeps_as(&self) -> Option<u64> {
+        self.sleeps_as
     }
 
     /// Whether the bell may have rung for this task. That is quicker to ask than to wake its caller.
@@ -213,6 +228,14 @@ pub(crate) fn pause(longest: Duration, is_due: &mut dyn FnMut() -> bool) -> Resu
         Err(Error::new(ErrorKind::Interrupted, "the call was cancelled"))
     });
     paused.unwrap_or(Ok(()))
+}
+
+/// The same, until the bell lists this number.
+pub(crate) fn pause_as(number: u64, longest: Duration) -> Result<()> {
+    SLEEPS_AS.set(Some(number));
+    let paused = pause(longest, &mut || false);
+    SLEEPS_AS.set(None);
+    paused
 }
 
 /// Runs `step` as a thread would. If this is a task, it holds up the event loop, and so can't be cancelled.

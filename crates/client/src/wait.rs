@@ -137,6 +137,16 @@ pub struct Timer<'a> {
 impl Timer<'_> {
     /// How long to sleep before asking again, or why to stop waiting for `what`.
     pub fn next_sleep(&mut self, what: &str) -> Result<Duration> {
+        self.next_sleep_within(READ_AWAKE_TIME_EVERY, what)
+    }
+
+    /// The same for one of many waiters on a live worker, whose heartbeat reads the clock for them.
+    pub fn next_long_sleep(&mut self, what: &str) -> Result<Duration> {
+        self.next_sleep_within(Duration::MAX, what)
+    }
+
+    #[inline]
+    fn next_sleep_within(&mut self, most: Duration, what: &str) -> Result<Duration> {
         let now = awake_time();
         let mut sleep = Duration::from_secs(3600);
         if self.wait.interrupted.is_some() {
@@ -149,9 +159,7 @@ impl Timer<'_> {
         }
         match self.wait.deadline {
             None => Ok(sleep),
-            Some(deadline) if now < deadline => {
-                Ok(sleep.min(deadline - now).min(READ_AWAKE_TIME_EVERY))
-            }
+            Some(deadline) if now < deadline => Ok(sleep.min(deadline - now).min(most)),
             Some(_) => Err(Error::new(
                 ErrorKind::Timeout,
                 format!("timed out waiting for {what}; try again, or allow more time"),

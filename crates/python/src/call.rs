@@ -85,6 +85,11 @@ impl Call {
         ending.expect("a result is taken once, after the call has ended")(py)
     }
 
+    #[getter]
+    fn sleeps_as(&self) -> Option<u64> {
+        self.0.as_ref()?.task.sleeps_as()
+    }
+
     fn is_due(&mut self) -> bool {
         self.0.as_mut().is_none_or(|open| open.task.is_due())
     }

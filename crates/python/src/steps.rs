@@ -38,9 +38,9 @@ type GivenTile<'py> = (
     Vec<u64>,
     Option<Vec<u8>>,
 );
-/// The tiles, the other keys, rank 0's values of those, the step, and the caller's line.
+/// The tiles, the other keys and those with empty lists, rank 0's values of those, the step, and the caller's line.
 type Fields<'py> =
-    (Vec<GivenTile<'py>>, Vec<String>, Option<Bound<'py, PyDict>>, Option<i64>, String);
+    (Vec<GivenTile<'py>>, [Vec<String>; 2], Option<Bound<'py, PyDict>>, Option<i64>, String);
 
 #[pymethods]
 impl TeamWriter {
@@ -54,12 +54,12 @@ impl TeamWriter {
                 Ok(StepTile { whole, offset: offset.into(), elements, significant, order })
             };
         let parse = |given: &Bound<'py, PyAny>| {
-            let (tiles, plain_keys, values, step, site): Fields = given.extract()?;
+            let (tiles, [plain_keys, empty_keys], values, step, site): Fields = given.extract()?;
             let (bytes, handles) =
                 values.map(|it| body::encode(&it)).transpose()?.unwrap_or_default();
             let tiles = tiles.into_iter().map(tile).collect::<PyResult<_>>()?;
             Ok((
-                Step { tiles, plain_keys, plain: (bytes, Vec::new()), step, site },
+                Step { tiles, plain_keys, empty_keys, plain: (bytes, Vec::new()), step, site },
                 body::unbind(handles),
             ))
         };

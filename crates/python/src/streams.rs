@@ -43,6 +43,21 @@ pub fn run<A: Sync + 'static, T: Send + 'static, R: for<'py> IntoPyObject<'py>>(
     finish(value).into_py_any(py)
 }
 
+/// What to do if a signal or a cancellation takes away the result of a call that has succeeded.
+struct IfRaised<F: FnOnce()>(Option<F>);
+
+impl<F: FnOnce()> IfRaised<F> {
+    fn forget(mut self) {
+        self.0 = None;
+    }
+}
+
+impl<F: FnOnce()> Drop for IfRaised<F> {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(|then| then());
+    }
+}
+
 #[pyfunction]
 pub fn open_writer(
     worker: &Bound<Worker>,
@@ -98,11 +113,15 @@ impl StreamWriter {
     fn append(&self, obj: &Bound<PyAny>, step: Option<i64>, how: How) -> PyResult<Py<PyAny>> {
         let ((bytes, handles), writer) = (body::encode(obj)?, self.0.clone());
         let append = move |handles: &Vec<_>, wait: Wait| {
-            with_own_in_task(writer.worker(), handles, wait, |handles| {
+            let number = with_own_in_task(writer.worker(), handles, wait, |handles| {
                 writer.append(&bytes, handles, step, wait)
-            })
+            })?;
+            Ok((number, IfRaised(step.map(|step| move || writer.note_raised(step)))))
         };
-        run(obj.py(), self.0.worker(), how, unbind(handles), append, |number| number)
+        run(obj.py(), self.0.worker(), how, unbind(handles), append, |(number, if_raised)| {
+            if_raised.forget();
+            number
+        })
     }
 
     fn flush(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
@@ -124,24 +143,23 @@ pub struct StreamReader(Arc<streams::Reader>, Arc<KnownLayouts>);
 #[pymethods]
 impl StreamReader {
     fn state(&self, py: Python) -> PyResult<Py<PyAny>> {
-        self.0.state().map_or(Ok(py.None()), |state| decode(py, &state))
+        self.0.state().map_err(raise)?.map_or(Ok(py.None()), |state| decode(py, &state))
     }
 
     /// The body is loaded too, as far as that can be done, since a property can't wait.
     fn read(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
-        let layouts = self.1.clone();
+        let (layouts, (_, is_async)) = (self.1.clone(), how);
         let read = move |reader: &Arc<streams::Reader>, wait: Wait| {
             let Some(item) = reader.read(wait)? else { return Ok(None) };
             let unseen = Unseen(item.clone(), AtomicBool::new(true));
             match load(&item, &layouts, wait.for_at_least(std::time::Duration::from_secs(1))) {
                 Err(error) if error.kind == ErrorKind::Interrupted => Err(error),
+                // No later call could try again without holding up the event loop.
+                Err(error) if is_async && is_passing(&error) => Err(error),
                 contents => Ok(Some(StreamItem { item, contents, layouts, unseen })),
             }
         };
-        run(py, self.0.worker(), how, self.0.clone(), read, |read| {
-            // A plot may read only to wait for the next item.
-            read.inspect(|it| it.unseen.1.store(!it.item.is_a_plots(), Relaxed))
-        })
+        run(py, self.0.worker(), how, self.0.clone(), read, |read| read)
     }
 
     fn close(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
@@ -181,6 +199,18 @@ pub struct StreamItem {
 
 #[pymethods]
 impl StreamItem {
+    /// Reading this ends a `read`. It is an attribute, since Python looks for signals after a call and not after this.
+    #[getter]
+    fn is_returned(&self) -> bool {
+        // A plot may read only to wait for the next item.
+        self.unseen.1.store(!self.item.is_a_plots(), Relaxed);
+        true
+    }
+
+    fn unread(&self) {
+        self.item.unread();
+    }
+
     /// Its number, step, attempt and missed.
     fn facts(&self) -> (u64, Option<i64>, u32, u64) {
         self.unseen.see();
@@ -210,10 +240,14 @@ impl StreamItem {
         let done = move |handles: &Vec<_>, wait: Wait| {
             with_own_in_task(item.worker(), handles, wait, |handles| {
                 item.done(bytes.as_deref().map(|bytes| (bytes, handles)), wait)
-            })
+            })?;
+            Ok(IfRaised(bytes.map(|_| move || item.note_raised())))
         };
         let handles = unbind(handles.unwrap_or_default());
-        run(py, self.item.worker(), how, handles, done, |()| None::<bool>)
+        run(py, self.item.worker(), how, handles, done, |if_raised| {
+            if_raised.forget();
+            None::<bool>
+        })
     }
 
     fn give_back(&self) {
@@ -230,6 +264,10 @@ enum Loaded {
     Object(Arc<Contents>),
     /// Its tiles are held only when they are read.
     Step(Arc<ReceivedStep>),
+}
+
+fn is_passing(error: &client::Error) -> bool {
+    matches!(error.kind, ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::StoreFull)
 }
 
 fn load(item: &streams::Item, layouts: &KnownLayouts, wait: Wait) -> client::Result<Loaded> {

@@ -3,7 +3,7 @@
 //! Invariant: a `done` that has been sent goes on, whatever becomes of its caller and its [`Item`]. Its reader
 //! hears the outcome before it reads or does another, so its state is never behind the table's.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use moorings_client::{
     Error, ErrorKind, Handle, Result, Wait, Worker,
@@ -15,9 +15,10 @@ use moorings_types::{
 };
 
 use crate::{
+    Fingerprint,
     party::{LOG, for_cluster},
     reader::Shared,
-    turn::{Turns, lock},
+    turn::Turns,
 };
 
 const OTHER_DONE: &str = "another thread's `done`";
@@ -38,6 +39,16 @@ pub(crate) struct Progress {
     /// The read that got the loan.
     read: u64,
     stage: Turns<Stage>,
+    state: Mutex<State>,
+}
+
+/// Of the `done` that has been sent.
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    None,
+    /// Its call raised, so the next that has a state carries it on.
+    Sent,
+    Returned(Fingerprint),
 }
 
 enum Stage {
@@ -54,8 +65,9 @@ impl Item {
         loan: Loan,
         object: (Object, Option<TicketId>),
     ) -> Self {
+        let stage = Turns::new(&reader.party.worker, Stage::Lent);
         Self(Arc::new(Lent {
-            progress: Arc::new(Progress { read: loan.read, stage: Turns::new(Stage::Lent) }),
+            progress: Arc::new(Progress { read: loan.read, stage, state: Mutex::new(State::None) }),
             reader: reader.clone(),
             loan,
             object,
@@ -94,7 +106,7 @@ impl Item {
     }
 
     /// Stores any state in the same step. If the wait runs out, a repeat takes up the same request, and
-    /// so does the reader's next `read` or `done`.
+    /// so does the reader's next `read` or `done`. A later state that would not be stored is refused.
     pub fn done(&self, state: Option<(&[u8], &[&Handle])>, wait: Wait) -> Result<()> {
         let Lent { reader, progress, .. } = &*self.0;
         if reader.is_plot {
@@ -102,21 +114,40 @@ impl Item {
             return state.map_or(Ok(()), |_| Err(refused(why)));
         }
         let mut stage = progress.stage.take(OTHER_DONE, for_cluster(wait))?;
+        let given = state.map(|(payload, handles)| Fingerprint::of(payload, handles));
+        let earlier = || self.worker().lock(&progress.state);
         match *stage {
-            Stage::Done => return Ok(()),
             Stage::GivenBack => {
                 return Err(reader.party.explain(Answer::Refused(Refusal::NotLent)));
             }
-            Stage::Doing(..) => {}
+            Stage::Doing(..) | Stage::Done => {
+                let earlier = *earlier()?;
+                if given.is_some_and(|it| ![State::Sent, State::Returned(it)].contains(&earlier)) {
+                    return Err(refused(
+                        "this state was not stored, since `done` has already been called for this item with another \
+                         state or none, as the end of `with` does; give the state to the first `done`",
+                    ));
+                }
+            }
             Stage::Lent => {
                 reader.party.check()?;
                 // Or an earlier state could overtake this one.
                 reader.finish_dones(wait)?;
                 let stow = |(payload, handles)| Stowed::new(self.worker(), payload, handles);
                 *stage = reader.send(progress.read, state.map(stow).transpose()?, wait)?;
+                *earlier()? = if state.is_some() { State::Sent } else { State::None };
             }
         }
-        reader.finish(progress, &mut stage, wait)
+        reader.finish(progress, &mut stage, wait)?;
+        if let Some(given) = given {
+            *earlier()? = State::Returned(given);
+        }
+        Ok(())
+    }
+
+    /// For a binding whose call raises although a `done` with a state has succeeded.
+    pub fn note_raised(&self) {
+        _ = self.worker().lock(&self.0.progress.state).map(|mut it| *it = State::Sent);
     }
 
     /// Lets any reader of the cursor have it, without waiting. It does nothing once `done` has been sent.
@@ -149,7 +180,7 @@ impl Item {
 impl Shared {
     /// Those whose callers could not wait. The item of one that has failed is given back.
     pub(crate) fn finish_dones(&self, wait: Wait) -> Result<()> {
-        let unfinished = lock(&self.unfinished).clone();
+        let unfinished = self.party.worker.lock(&self.unfinished)?.clone();
         for progress in unfinished {
             let mut stage = progress.stage.take(OTHER_DONE, for_cluster(wait))?;
             if !matches!(*stage, Stage::Doing(..)) {
@@ -170,7 +201,7 @@ impl Shared {
     /// Hears the outcome of a `done` that has been sent, or else lists it as unfinished.
     fn finish(&self, progress: &Arc<Progress>, stage: &mut Stage, wait: Wait) -> Result<()> {
         let outcome = self.await_done(progress.read, stage, wait);
-        let mut unfinished = lock(&self.unfinished);
+        let mut unfinished = self.party.worker.lock(&self.unfinished)?;
         unfinished.retain(|it| it.read != progress.read);
         unfinished.extend(matches!(stage, Stage::Doing(..)).then(|| progress.clone()));
         outcome
@@ -186,7 +217,8 @@ impl Shared {
                 (Ok(Answer::Done), stowed) => {
                     *stage = Stage::Done;
                     let new = stowed.map(|it| Arc::new(it.into_contents()));
-                    drop(new.and_then(|new| lock(&self.state).replace(new)));
+                    let replace = |new| self.party.worker.lock(&self.state).ok()?.replace(new);
+                    drop(new.and_then(replace));
                 }
                 (Ok(other), _) => return Err(self.party.explain(other)),
                 // This host may have the last bytes of such a value.

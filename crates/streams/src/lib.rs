@@ -28,6 +28,7 @@
 mod item;
 mod party;
 mod reader;
+mod repeats;
 mod turn;
 mod writer;
 
@@ -36,6 +37,7 @@ pub use moorings_client::layers::Contents;
 pub use moorings_types::streams::{Terms, WhenFull};
 pub use party::remove_cursor;
 pub use reader::Reader;
+pub use repeats::Fingerprint;
 pub use writer::Writer;
 
 /// The first byte of an item that is a team's step.

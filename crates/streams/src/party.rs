@@ -126,8 +126,8 @@ impl Party {
                  open it again, unless the work has passed to another"
             ),
             Refusal::LowStep(highest) => format!(
-                "the steps of {name:?} must rise, and it has had step {highest}; to skip those that it \
-                 has had, open its writer with resume=True"
+                "the steps of {name:?} must rise, and it has had step {highest}; resume=True skips those that it \
+                 had when a writer was opened, and writers that count their own steps need a stream each"
             ),
             Refusal::HoldsAllItMay => format!(
                 "this reader of {name:?} has as many items as it may hold; call `done` or `give_back` \

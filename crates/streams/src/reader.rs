@@ -14,7 +14,7 @@ use crate::{
     Item,
     item::Progress,
     party::{LOG, Party, for_cluster},
-    turn::{Turns, lock},
+    turn::Turns,
 };
 
 /// It closes when it and all its items have been dropped.
@@ -71,7 +71,7 @@ impl Reader {
                     let shared = Shared { unfinished: Mutex::default(), party, is_plot, state };
                     return Ok(Self {
                         shared: Arc::new(shared),
-                        reads: Turns::new(Reads::default()),
+                        reads: Turns::new(worker, Reads::default()),
                     });
                 }
             }
@@ -79,8 +79,8 @@ impl Reader {
     }
 
     /// The cursor's when this was opened, or what this has stored since. Its values are held.
-    pub fn state(&self) -> Option<Arc<Contents>> {
-        lock(&self.shared.state).clone()
+    pub fn state(&self) -> Result<Option<Arc<Contents>>> {
+        Ok(self.worker().lock(&self.shared.state)?.clone())
     }
 
     /// Nothing at the end. If a writer has died instead, it fails there with `PeerGone`, once.

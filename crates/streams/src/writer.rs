@@ -5,11 +5,13 @@
 //! - A writer's items go to the table one at a time, in the order of the calls.
 //! - An append that fails has added nothing, unless its time ran out for the cluster, it was interrupted, or
 //!   the writer has been closed. In the first two cases it stays in line here, and later calls finish it.
-//! - No call works on an append whose own caller is still waiting, so that caller knows what became of it.
+//! - Calls take turns in the order in which they began. So none works on an append whose own caller is still
+//!   waiting, and that caller knows what became of it.
+//! - An object that is taken for a repeat is the one that its step's last call returned for, or that call raised.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Mutex,
+    collections::VecDeque,
+    sync::{Mutex, MutexGuard},
 };
 
 use moorings_client::{
@@ -22,8 +24,9 @@ use moorings_types::{
 };
 
 use crate::{
+    Fingerprint,
     party::{LOG, Party, for_cluster, too_many_cursors},
-    turn::{Turn, Turns, lock},
+    turn::{Turn, Turns},
 };
 
 /// A load gives back all of a stream's items in one entry of the log, which must fit in a packet.
@@ -44,8 +47,8 @@ pub struct Writer {
 struct Line {
     appends: VecDeque<Append>,
     last_id: u64,
-    /// The appends whose callers are waiting.
-    callers: BTreeSet<u64>,
+    /// The last append with a step whose call has returned a number.
+    returned: Option<(i64, Fingerprint)>,
 }
 
 struct Append {
@@ -53,7 +56,7 @@ struct Append {
     /// Before `stowed`, so that its call is abandoned before its values are let go.
     stage: Stage,
     stowed: Stowed,
-    step: Option<i64>,
+    step: Option<(i64, Fingerprint)>,
     /// Its keepers confirm it.
     first_value: Option<types::Handle>,
 }
@@ -103,7 +106,7 @@ impl Writer {
         let Answer::Opened { last_step } = reply.answer else {
             return Err(party.explain(reply.answer));
         };
-        Ok(Self { line: Mutex::default(), first: Turns::new(None), party, last_step })
+        Ok(Self { line: Mutex::default(), first: Turns::new(worker, None), party, last_step })
     }
 
     pub fn worker(&self) -> &Worker {
@@ -128,7 +131,9 @@ impl Writer {
     ) -> Result<Option<u64>> {
         self.party.check()?;
         let stowed = Stowed::new(self.worker(), payload, handles)?;
-        let mut line = lock(&self.line);
+        let step = step.map(|step| (step, Fingerprint::of(payload, handles)));
+        let mut line = self.line()?;
+        let mut turn = self.first.join()?;
         line.last_id += 1;
         let id = line.last_id;
         line.appends.push_back(Append {
@@ -138,20 +143,21 @@ impl Writer {
             step,
             first_value: None,
         });
-        line.callers.insert(id);
         drop(line);
-        let finished = self.finish_up_to(id, true, wait);
+        let finished = self.finish_up_to(&mut turn, id, true, wait);
 
-        let mut line = lock(&self.line);
-        line.callers.remove(&id);
+        let mut line = self.line()?;
         let (error, goes_on) = match finished {
-            Ok(Some(outcome)) => return outcome,
+            Ok(Some(outcome)) => {
+                line.returned = step.filter(|_| matches!(outcome, Ok(Some(_)))).or(line.returned);
+                return outcome;
+            }
             Ok(None) => return Err(self.party.check().expect_err("only that ends one")),
             Err(Pause::Behind(error) | Pause::Earlier(error)) => (error, false),
             Err(Pause::ForRoom(cursor)) => (self.no_room(cursor), false),
             Err(Pause::Other(error)) => (error, true),
         };
-        let place = line.appends.iter().position(|it| it.id == id).filter(|_| !goes_on);
+        let place = line.appends.binary_search_by_key(&id, |it| it.id).ok().filter(|_| !goes_on);
         let unsent = place.and_then(|place| line.appends.remove(place));
         drop(line);
         Err(match error.kind {
@@ -167,11 +173,18 @@ impl Writer {
         })
     }
 
+    /// For a binding whose call raises although the append of this step has succeeded.
+    pub fn note_raised(&self, step: i64) {
+        _ = self.line().map(|mut line| line.returned.take_if(|it| it.0 == step));
+    }
+
     /// Returns once all that was appended is confirmed.
     pub fn flush(&self, wait: Wait) -> Result<()> {
         self.party.check()?;
-        let last = lock(&self.line).last_id;
-        self.finish_up_to(last, false, wait).map(drop).map_err(|pause| match pause {
+        let line = self.line()?;
+        let (last, mut turn) = (line.last_id, self.first.join()?);
+        drop(line);
+        self.finish_up_to(&mut turn, last, false, wait).map(drop).map_err(|pause| match pause {
             Pause::ForRoom(cursor) => self.no_room(cursor),
             Pause::Behind(error) | Pause::Earlier(error) | Pause::Other(error) => error,
         })?;
@@ -181,7 +194,8 @@ impl Writer {
 
     /// Whether no append goes on. If so, one that has just failed has added nothing.
     pub fn is_flushed(&self) -> bool {
-        lock(&self.line).appends.is_empty() && self.first.try_take().is_some_and(|it| it.is_none())
+        self.line().is_ok_and(|it| it.appends.is_empty())
+            && self.first.try_take().is_some_and(|it| it.is_none())
     }
 
     /// Flushes first, and stays open if that fails. It can be repeated.
@@ -197,21 +211,26 @@ impl Writer {
     /// Closes it as a death would, without waiting. What is not confirmed may be lost.
     pub fn abort(&self) {
         self.party.abort();
-        let unsent = std::mem::take(&mut lock(&self.line).appends);
+        let unsent = self.line().map(|mut it| std::mem::take(&mut it.appends));
         drop((self.first.try_take().map(|mut first| first.take()), unsent));
     }
 
     /// Gives the outcome of the last, if that is the caller's own.
     fn finish_up_to(
         &self,
+        first: &mut Turn<Option<Append>>,
         last: u64,
         is_own: bool,
         wait: Wait,
     ) -> Result<Option<Result<Option<u64>>>, Pause> {
-        let mut first = self.take_turn(last - u64::from(is_own), wait)?;
+        first.reach(EARLIER, for_cluster(wait)).map_err(|error| match error.kind {
+            ErrorKind::Timeout => Pause::Behind(error),
+            _ => Pause::Other(error),
+        })?;
+        let first = &mut **first;
         loop {
             if first.is_none() {
-                let mut line = lock(&self.line);
+                let mut line = self.line()?;
                 let is_due = line.appends.front().is_some_and(|it| it.id <= last);
                 *first = is_due.then(|| line.appends.pop_front()).flatten();
             }
@@ -233,17 +252,6 @@ impl Writer {
                 Ok(_) => {}
             }
         }
-    }
-
-    /// Once the callers of the appends up to this one have gone.
-    fn take_turn(&self, earlier: u64, wait: Wait) -> Result<Turn<'_, Option<Append>>, Pause> {
-        let ahead = || lock(&self.line).callers.range(..=earlier).count();
-        self.first.take_in_line(ahead, EARLIER, for_cluster(wait)).map_err(|error| {
-            match error.kind {
-                ErrorKind::Timeout => Pause::Behind(error),
-                _ => Pause::Other(error),
-            }
-        })
     }
 
     /// Takes an append to its end, unless it must pause. Only its own call takes it back for want of room.
@@ -313,11 +321,25 @@ impl Writer {
     }
 
     fn send(&self, append: &mut Append, wait: Wait) -> Result<()> {
+        if let Some((own, returned)) = append.step.zip(self.line()?.returned)
+            && own.0 == returned.0
+            && own != returned
+        {
+            return Err(refused(format!(
+                "nothing was added, since this writer has already added another item as step {} of {:?}; give each \
+                 item a higher step than the last, or none",
+                own.0, self.party.name
+            )));
+        }
         let (object, handles) = append.stowed.pack(&self.party.name, true, for_cluster(wait))?;
         append.first_value = handles.first().copied();
-        let request = Request::Append { object, step: append.step };
+        let request = Request::Append { object, step: append.step.map(|it| it.0) };
         append.stage = Stage::Sent(self.party.ask(request, handles)?);
         Ok(())
+    }
+
+    fn line(&self) -> Result<MutexGuard<'_, Line>> {
+        self.worker().lock(&self.line)
     }
 
     fn no_room(&self, cursor: Option<String>) -> Error {

@@ -26,7 +26,7 @@ pub struct Terms {
     pub cursors: Vec<String>,
     /// Whether the readers' loops may end once it has closed.
     pub end: bool,
-    /// Steps that do not rise are skipped, and not refused.
+    /// Steps that the stream had when it opened are skipped, and not refused.
     pub resume: bool,
     /// It closes any other team's writer.
     pub is_team: bool,

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import collections
 import functools
-from collections.abc import Mapping
-from types import NoneType
+from collections.abc import ItemsView, Mapping, ValuesView
+from types import GeneratorType, NoneType
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
 from .. import _global_array, _native
@@ -59,7 +60,10 @@ class _Writer(_streams._Local):
         """What the native write takes."""
         if not isinstance(fields, Mapping):
             raise Refused(f"a step is a dict of its fields, and not a {type(fields).__name__}")
-        tiles, others, values = [], [], {}
+        tiles: list[tuple[Any, ...]] = []
+        others: list[str] = []
+        empties: list[str] = []
+        values = {}
         for key, value in fields.items():
             if not isinstance(key, str):
                 raise Refused(f"a field's name is text, and not {key!r}")
@@ -74,8 +78,13 @@ class _Writer(_streams._Local):
             if not own:
                 values[key] = value
                 # An empty list may stand for no tiles.
-                others += [key] if listed else []
-        return tiles, others, values if values and self._rank == 0 else None, step, site
+                (others if listed else empties).append(key)
+                if self._rank != 0 and _may_hide_a_tile(value):
+                    raise Refused(
+                        f"the value of {key!r} has a Tile inside it, or is an iterator; "
+                        "give a Tile as a value of the step's dict, or in a list there"
+                    )
+        return tiles, (others, empties), values if values and self._rank == 0 else None, step, site
 
 
 class TeamWriter(_Writer):
@@ -161,6 +170,26 @@ def opening(name: str, *terms: Any) -> tuple[Any, ...]:
 
 def _nothing(*_: object) -> None:
     pass
+
+
+_SCALARS = frozenset({int, float, str, bytes, bool, NoneType})
+_COLLECTIONS = list, tuple, set, frozenset, collections.deque, ValuesView, ItemsView
+
+
+def _may_hide_a_tile(value: Any) -> bool:
+    """Only rank 0 pickles its values, which refuses such a tile. The others have to look."""
+    unseen, seen = [value], {}
+    while unseen:
+        if type(it := unseen.pop()) in _SCALARS or id(it) in seen:
+            continue
+        seen[id(it)] = it
+        if isinstance(it, (Tile, GeneratorType, map)):
+            return True
+        if isinstance(it, dict):
+            unseen += it.values()
+        elif isinstance(it, _COLLECTIONS):
+            unseen += it
+    return False
 
 
 def _described(key: str, tile: Tile) -> tuple[Any, ...]:

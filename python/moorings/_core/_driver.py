@@ -31,6 +31,9 @@ class Driver:
         # Each loop has its own of these, as a closed one's tasks may be collected at any time.
         self._running: dict[_native.Call[Any], None] = {}
         self._paused: dict[_native.Call[Any], asyncio.Future[None]] = {}
+        # Those that wait for their turn are not asked whether they are due, since the bell says.
+        self._asked: dict[_native.Call[Any], asyncio.Future[None]] = {}
+        self._sleepers: dict[int, _native.Call[Any]] = {}
 
     async def run(self, call: _native.Call[Result]) -> Result:
         loop = asyncio.get_running_loop()
@@ -76,12 +79,20 @@ class Driver:
         self._listen(loop)
         woken = loop.create_future()
         timers = [loop.call_later(seconds + more, self._wake, call, woken) for more in _RETRIES]
-        paused = self._paused
+        paused, asked, sleepers, number = self._paused, self._asked, self._sleepers, call.sleeps_as
         paused[call] = woken
+        if number is None:
+            asked[call] = woken
+        else:
+            sleepers[number] = call
         try:
             await woken
         finally:
             del paused[call]
+            if number is None:
+                del asked[call]
+            else:
+                del sleepers[number]
             for timer in timers:
                 timer.cancel()
 
@@ -90,7 +101,7 @@ class Driver:
             raise Refused("this worker is in use on another event loop; connect one for each loop")
         for left in self._running:
             left.close()
-        self._running, self._paused = {}, {}
+        self._running, self._paused, self._asked, self._sleepers = {}, {}, {}, {}
         self._is_listening = False
         if self._user and (user := self._user()):
             self.end_with(user)  # The earlier reference would keep the bell.
@@ -108,9 +119,12 @@ class Driver:
             return
         try:
             bell.silence()
-            for call, woken in self._paused.items():
+            for call, woken in self._asked.items():
                 if not woken.done() and call.is_due():
                     self._wake(call, woken)
+            for number in bell.woken() if self._sleepers else ():
+                if (sleeper := self._sleepers.get(number)) and sleeper in self._paused:
+                    self._wake(sleeper, self._paused[sleeper])
         except BaseException:
             for call, woken in self._paused.items():
                 woken.get_loop().call_soon(self._wake, call, woken)

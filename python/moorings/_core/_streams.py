@@ -251,7 +251,14 @@ class Reader(_Reader):
         If a writer has died instead of closing, it raises `PeerGone` there, once.
         """
         native = self._native.read((timeout, False))
-        return Item(native) if native else None
+        if native is None:
+            return None
+        try:
+            item = Item(native)
+        except BaseException:
+            native.unread()  # Or the traceback would keep its loan.
+            raise
+        return item if native.is_returned else None
 
     def close(self, *, timeout: float | None = None) -> None:
         """Gives back all that it has."""
@@ -286,7 +293,14 @@ class AsyncReader(_Reader):
     async def read(self, *, timeout: float | None = None) -> AsyncItem | None:
         """The next item, or None at the end."""
         native = await self._run(self._native.read((timeout, True)))
-        return AsyncItem(native, self._run) if native else None
+        if native is None:
+            return None
+        try:
+            item = AsyncItem(native, self._run)
+        except BaseException:
+            native.unread()
+            raise
+        return item if native.is_returned else None
 
     async def close(self, *, timeout: float | None = None) -> None:
         """Gives back all that it has."""

@@ -15,7 +15,7 @@ use moorings_client::{
     plain::{MARK, Token},
 };
 
-use super::{LEAST_BYTES_TO_STORE, Outgoing, StepTile, TeamWriter, layout::RankLayout};
+use super::{LEAST_BYTES_TO_STORE, Outgoing, StepTile, TeamWriter, Verdict, layout::RankLayout};
 use crate::{Source, elements::Packer, round::may_pass};
 
 /// After this the step is kept in this process, and its end waits for room as any put does.
@@ -25,6 +25,8 @@ const PATIENCE_FOR_ROOM: Duration = Duration::from_millis(100);
 pub struct FieldWriter {
     writer: Arc<TeamWriter>,
     state: Mutex<State>,
+    /// Threads may add to one step at once, so they wait for this before they take the state.
+    adding: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -38,7 +40,7 @@ struct State {
 #[derive(Default)]
 struct Draft {
     step: Option<i64>,
-    is_skipped: bool,
+    verdict: Verdict,
     is_ending: bool,
     layout: RankLayout,
     /// The tokens of each plain key and its value.
@@ -56,7 +58,7 @@ struct Bytes {
 
 impl FieldWriter {
     pub fn new(writer: Arc<TeamWriter>) -> Self {
-        Self { writer, state: Mutex::default() }
+        Self { writer, state: Mutex::default(), adding: Mutex::default() }
     }
 
     pub fn writer(&self) -> &TeamWriter {
@@ -71,27 +73,33 @@ impl FieldWriter {
                     "the last step was never ended; end it before the next begins",
                 ));
             }
-            let is_skipped = !self.writer.await_turn(step, wait)?;
+            let verdict = self.writer.await_turn(step, wait)?;
             let (worker, len) = (&self.writer.shares.worker, state.usual_bytes);
-            let room = (!is_skipped && len >= LEAST_BYTES_TO_STORE)
+            let room = (verdict == Verdict::New && len >= LEAST_BYTES_TO_STORE)
                 .then(|| Packing::new(worker, len, wait.cut_to(PATIENCE_FOR_ROOM)));
             let bytes = Bytes { room: room.and_then(Result::ok), ..Bytes::default() };
-            state.draft = Some(Draft { step, is_skipped, bytes, ..Draft::default() });
+            state.draft = Some(Draft { step, verdict, bytes, ..Draft::default() });
             Ok(())
         })
     }
 
     /// Returns once it is copied. A rank may give a field any number of tiles.
     pub fn add_tile(&self, tile: Result<StepTile>) -> Result<()> {
+        let _adding = self.writer.shares.worker.lock(&self.adding)?;
         self.change(|state| {
             let (tile, draft) = (tile?, state.draft()?);
             draft.layout.add(&tile)?;
-            if draft.is_skipped { Ok(()) } else { draft.bytes.add(&tile.elements, tile.order) }
+            if draft.verdict == Verdict::Skipped {
+                Ok(())
+            } else {
+                draft.bytes.add(&tile.elements, tile.order)
+            }
         })
     }
 
     /// The token must have no items. Only rank 0's counts.
     pub fn add_value(&self, entry: Result<(&str, Token)>) -> Result<()> {
+        let _adding = self.writer.shares.worker.lock(&self.adding)?;
         self.change(|state| {
             let ((key, value), draft) = (entry?, state.draft()?);
             if draft.layout.plain_keys.iter().any(|it| it == key) {
@@ -107,15 +115,18 @@ impl FieldWriter {
     pub fn end(&self, site: &str, wait: Wait) -> Result<()> {
         let mut state = self.state()?;
         let outcome = state.draft().and_then(|draft| self.send(draft, site, wait));
-        if let (Ok(()), Some(Draft { is_skipped: false, bytes, .. })) = (&outcome, &state.draft) {
+        if let (Ok(()), Some(Draft { verdict: Verdict::New, bytes, .. })) = (&outcome, &state.draft)
+        {
             let len = bytes.stored + bytes.rest.len();
             if state.last_bytes.replace(len).is_none_or(|last| last == len) {
                 state.usual_bytes = len;
             }
         }
-        self.settle(&mut state, outcome)?;
-        state.draft = None;
-        Ok(())
+        // That refusal has done nothing. If it has another cause, the writer has ended already.
+        let is_repeat = state.draft.as_ref().is_some_and(|it| it.verdict == Verdict::Repeated);
+        let outcome = if is_repeat { outcome } else { self.settle(&mut state, outcome) };
+        state.draft.take_if(|_| !outcome.as_ref().is_err_and(may_pass));
+        outcome
     }
 
     pub fn close(&self, wait: Wait) -> Result<()> {

@@ -11,7 +11,7 @@ use std::{
 
 use moorings_client::{
     ErrorKind, Handle, Message, Result, Select, To, Value, Wait,
-    layers::{Heading, Ranks, has_gone, nonsense, refused, sleep},
+    layers::{Ending, Heading, Ranks, nonsense, refused, sleep},
 };
 use moorings_streams::{Terms, Writer};
 
@@ -66,9 +66,9 @@ impl Gatherer {
         let last_word = match self.gather(Wait::FOREVER.unless(&must_stop)) {
             Ok(()) => News::Closed,
             Err(error) if error.kind == ErrorKind::Interrupted => {
-                News::Ended(find_end().map_or(error, |end| end.why))
+                News::Ended(find_end().unwrap_or_else(|| ranks.end_with(error)))
             }
-            Err(error) => News::Ended(error),
+            Err(error) => News::Ended(ranks.end_with(error)),
         };
         self.tell_all(last_word);
         self.shares.let_go("this writer");
@@ -76,7 +76,7 @@ impl Gatherer {
 
     /// The stream's writer is dropped as this returns, which is its death unless it has been closed.
     fn gather(&self, wait: Wait) -> Result<()> {
-        let Ranks { worker, ids, .. } = &self.calls.ranks;
+        let Ranks { worker, ids, .. } = &*self.calls.ranks;
         worker.keep_track_of_all(ids, wait)?;
         let writer = self.insist(wait, || Writer::open(worker, &self.name, &self.terms, wait))?;
         self.tell_all(News::Opened { last_step: writer.last_step() });
@@ -108,10 +108,14 @@ impl Gatherer {
         let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(tag) };
         let message =
             self.insist(wait, || worker.recv_selected(select, wait)).map_err(|error| {
-                if error.kind == ErrorKind::PeerGone { has_gone(rank) } else { error }
+                if error.kind == ErrorKind::PeerGone {
+                    self.calls.ranks.has_gone(rank)
+                } else {
+                    error
+                }
             })?;
         if message.handles.iter().any(Handle::went_with_its_sender) {
-            return Err(has_gone(rank));
+            return Err(self.calls.ranks.has_gone(rank));
         }
         for handle in &message.handles {
             self.insist(wait, || worker.admit(&[handle], wait)).map_err(|it| of_gift(rank, it))?;
@@ -170,7 +174,7 @@ impl Gatherer {
 
     /// Rank 0 hears last, since its process may end as soon as it has.
     fn tell_all(&self, mut news: News) {
-        if let News::HeldUp(error) | News::Ended(error) = &mut news {
+        if let News::HeldUp(error) | News::Ended(Ending { why: error, .. }) = &mut news {
             error.message = error.message.chars().take(MOST_CHARS_OF_AN_ERROR).collect();
         }
         let (ranks, body) = (&self.calls.ranks, LAST.seal(news));

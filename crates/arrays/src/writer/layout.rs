@@ -10,7 +10,7 @@ use moorings_client::{
     layers::{nonsense, refused},
 };
 use moorings_streams::STEP_MARK;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::StepTile;
@@ -42,6 +42,8 @@ pub(super) struct RankLayout {
     pub tiles: Vec<(Whole, Region, Order, bool)>,
     /// The keys for which it gives something other than tiles.
     pub plain_keys: Vec<String>,
+    /// Those for which it gives an empty list, which may stand for no tiles.
+    pub empty_keys: Vec<String>,
 }
 
 impl RankLayout {
@@ -176,8 +178,23 @@ pub(super) fn combine(ranks: &[RankLayout]) -> Result<Vec<u8>> {
             )));
         }
     }
+    check_plain_keys(ranks)?;
     let layout = postcard::to_stdvec(&fields).expect("it is plain data");
     fields_of(&layout).map(|_| layout)
+}
+
+/// Readers get only rank 0's values, so a key that it lacks would be lost.
+fn check_plain_keys(ranks: &[RankLayout]) -> Result<()> {
+    let delivered = FxHashSet::from_iter(ranks[0].plain_keys.iter().chain(&ranks[0].empty_keys));
+    for (rank, layout) in ranks.iter().enumerate() {
+        if let Some(key) = layout.plain_keys.iter().find(|it| !delivered.contains(it)) {
+            return Err(refused(format!(
+                "rank {rank} gives a value for {key:?} and rank 0 gives none, but readers get only rank 0's; give it \
+                 as a Tile, or have rank 0 give it"
+            )));
+        }
+    }
+    Ok(())
 }
 
 impl Whole {

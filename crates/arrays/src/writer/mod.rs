@@ -9,22 +9,27 @@
 mod by_fields;
 mod gatherer;
 mod habits;
+mod last_step;
 mod layout;
 mod received;
 
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::{
+    ops::{Deref, DerefMut},
+    sync::{Arc, Mutex, MutexGuard, TryLockError},
+    thread::{self, ThreadId},
+};
 
 pub use by_fields::FieldWriter;
 pub use layout::{StepField, Whole};
 use moorings_client::{
-    Description, Error, ErrorKind, Handle, Order, Result, Select, To, Value, Wait,
-    layers::{Ending, Packing, Ranks, has_gone, refused},
+    Description, Error, ErrorKind, Handle, Order, Result, Select, StartedPut, To, Value, Wait,
+    layers::{Ending, Packing, Ranks, interrupts_its_own, is_in_task, refused},
 };
-use moorings_streams::Terms;
+use moorings_streams::{Fingerprint, Terms};
 pub use received::{KnownLayouts, ReceivedStep, StepParts};
 use serde::{Deserialize, Serialize};
 
-use self::{gatherer::Gatherer, layout::RankLayout};
+use self::{gatherer::Gatherer, last_step::LastStep, layout::RankLayout};
 use crate::{
     Dims, Ready, Source,
     calls::{Given, Kept, Series},
@@ -41,6 +46,8 @@ pub struct Step<'a> {
     pub tiles: Vec<StepTile<'a>>,
     /// The keys for which it gives something other than tiles.
     pub plain_keys: Vec<String>,
+    /// Those for which it gives an empty list, which may stand for no tiles.
+    pub empty_keys: Vec<String>,
     /// Their values, as a message's body and handles. Only rank 0's count.
     pub plain: (Vec<u8>, Vec<Handle>),
     pub step: Option<i64>,
@@ -93,15 +100,33 @@ enum News {
     Confirmed,
     HeldUp(Error),
     Closed,
-    Ended(Error),
+    Ended(Ending),
 }
 
 /// Dropping it counts as its death, unless it has been closed.
 pub struct TeamWriter {
     calls: Arc<Series>,
     shares: Arc<Ranks>,
+    name: String,
     resumes: bool,
     state: Mutex<State>,
+    /// The thread whose blocking call has the state.
+    caller: Mutex<Option<ThreadId>>,
+    /// Apart from the state, so that an abort can let go of it.
+    last: Mutex<Option<LastStep>>,
+}
+
+/// One call's hold on the state.
+struct Held<'a>(MutexGuard<'a, State>, &'a TeamWriter);
+
+/// What the stream's rule makes of a step. Each rank can apply that before it copies anything.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Verdict {
+    #[default]
+    New,
+    Skipped,
+    /// It is this writer's last, so its fields must be the same.
+    Repeated,
 }
 
 #[derive(Default)]
@@ -119,7 +144,8 @@ struct State {
 /// What a `write` keeps between tries.
 #[derive(Default)]
 struct Writing {
-    pledge: Option<Handle>,
+    /// With its pledge.
+    put: Option<(Handle, StartedPut)>,
     is_sent: bool,
 }
 
@@ -128,19 +154,14 @@ impl Kept for Writing {}
 impl TeamWriter {
     /// Begins to open one, in this call of a team's. Each rank must do the same.
     pub(crate) fn start(team: &Ranks, call: u64, name: &str, terms: &Terms) -> Result<Self> {
-        let own_team = |purpose: &str| {
-            let name = format!("{purpose} of call {call} of {:?}", team.tag);
-            let mut ranks = Ranks::new(&team.worker, team.ids.clone(), team.rank, &name);
-            (ranks.kind, ranks.is_led) = ("writer", true);
-            ranks.enter(None, None);
-            ranks
-        };
-        let (calls, shares) = (Series::new(own_team("writes")), Arc::new(own_team("shares")));
+        let calls = Series::new(team.for_writer("writes", call));
+        let shares = team.for_writer("shares", call);
         if team.rank == 0 {
             let (name, terms) = (name.into(), terms.clone());
             Gatherer { calls: calls.clone(), shares: shares.clone(), name, terms }.start()?;
         }
-        Ok(Self { calls, shares, resumes: terms.resume, state: Mutex::default() })
+        let (state, caller, last) = Default::default();
+        Ok(Self { calls, shares, name: name.into(), resumes: terms.resume, state, caller, last })
     }
 
     /// The inner error is one that every rank has. It gives the highest step that the stream has had.
@@ -165,18 +186,31 @@ impl TeamWriter {
 
     fn write_out<'a>(&self, own: Result<Outgoing<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
         let given = own.as_ref().map(|own| Given {
-            // Rank 0 may have no tile, and then only its other values tell one step from the next.
-            arguments: [&own.layout, &crc32fast::hash(&own.plain.0).to_le_bytes()[..]].concat(),
+            arguments: match own.step {
+                // One object need not pickle alike twice.
+                Some(_) => own.layout.clone(),
+                // Rank 0 may have no tile, and then only its other values tell one step from the next.
+                None => [&own.layout, &crc32fast::hash(&own.plain.0).to_le_bytes()[..]].concat(),
+            },
             step: own.step,
             tiles: own.tiles.clone(),
             significant: own.significant.clone(),
         });
-        let mut state = self.open_state()?;
+        let mut state = self.open_state().map_err(|error| match &own {
+            // Another rank's handler may have come between two calls, and nothing would show that.
+            Ok(Outgoing { step: None, .. }) if error.message == interrupts_its_own().message => {
+                self.fail(error)
+            }
+            _ => error,
+        })?;
         self.calls.attempt("write", None, given, wait, |line, writing: &mut Writing| {
             let own @ Outgoing { layout, .. } = own.as_ref().map_err(Error::clone)?;
-            let must_send = !writing.is_sent && self.is_new(&state, own.step)?;
-            self.await_place(&mut state, must_send, line.wait)?;
-            if must_send {
+            let verdict =
+                if writing.is_sent { Verdict::Skipped } else { self.judge(&state, own.step)? };
+            self.await_place(&mut state, verdict, line.wait)?;
+            if verdict == Verdict::Repeated {
+                return self.check_repeat(own, &state.layout, line.wait);
+            } else if verdict == Verdict::New {
                 self.send(line, writing, own, if *layout == state.layout { &[] } else { layout })?;
                 state.layout.clone_from(layout);
                 state.own_last_step = own.step.or(state.own_last_step);
@@ -186,32 +220,51 @@ impl TeamWriter {
         })
     }
 
-    /// Returns once a write of this step would not wait for an earlier one. Says whether it would be sent.
-    fn await_turn(&self, step: Option<i64>, wait: Wait) -> Result<bool> {
+    /// Returns once a write of this step would not wait for an earlier one.
+    fn await_turn(&self, step: Option<i64>, wait: Wait) -> Result<Verdict> {
         let mut state = self.open_state()?;
-        let must_send = self.is_new(&state, step)?;
-        self.await_place(&mut state, must_send, wait).map(|()| must_send)
+        let verdict = self.judge(&state, step)?;
+        self.await_place(&mut state, verdict, wait).map(|()| verdict)
     }
 
-    /// A step that is skipped must hear of the writer's end too.
-    fn await_place(&self, state: &mut State, must_send: bool, wait: Wait) -> Result<()> {
-        self.hear(state, |it| !must_send || it.unconfirmed < MOST_STEPS_ON_THEIR_WAY, wait)
+    /// A step that is not sent must hear of the writer's end too.
+    fn await_place(&self, state: &mut State, verdict: Verdict, wait: Wait) -> Result<()> {
+        self.hear(
+            state,
+            |it| verdict != Verdict::New || it.unconfirmed < MOST_STEPS_ON_THEIR_WAY,
+            wait,
+        )
     }
 
-    /// The stream's own rule, which each rank can apply before it copies anything.
-    fn is_new(&self, state: &State, step: Option<i64>) -> Result<bool> {
-        let highest = state.own_last_step.or(state.opened_after.flatten());
-        match step.zip(highest) {
-            Some((step, highest)) if step <= highest => {
-                if self.resumes || state.own_last_step == Some(step) {
-                    return Ok(false);
-                }
-                Err(refused(format!(
-                    "steps must rise, and {step} comes after {highest}; open the writer with `resume` to skip such steps"
-                )))
-            }
-            _ => Ok(true),
+    fn judge(&self, state: &State, step: Option<i64>) -> Result<Verdict> {
+        let opened_after = state.opened_after.flatten();
+        match step.zip(state.own_last_step.or(opened_after)) {
+            Some((step, highest)) if step <= highest => match Some(step) {
+                own if own == state.own_last_step => Ok(Verdict::Repeated),
+                own if self.resumes && own <= opened_after => Ok(Verdict::Skipped),
+                _ => Err(refused(format!(
+                    "steps must rise, and {step} comes after {highest}; `resume` skips those that the stream had when \
+                     a writer was opened"
+                ))),
+            },
+            _ => Ok(Verdict::New),
         }
+    }
+
+    /// The inner error ends nothing.
+    fn check_repeat(&self, own: &Outgoing, layout: &[u8], wait: Wait) -> Result<Result<()>> {
+        let Some(mut last) = self.replace_last(None) else {
+            return Ok(Err(refused(
+                "nothing was added, since that step has been written, and another since",
+            )));
+        };
+        let checked = last.check_repeat(own, layout, wait);
+        self.replace_last(Some(last));
+        checked
+    }
+
+    fn replace_last(&self, last: Option<LastStep>) -> Option<LastStep> {
+        std::mem::replace(&mut *self.shares.worker.lock(&self.last).ok()?, last)
     }
 
     fn send(
@@ -223,25 +276,28 @@ impl TeamWriter {
     ) -> Result<()> {
         let loose_bytes = || own.tiles.iter().map(Source::nbytes).sum();
         let nbytes = own.room.map_or_else(loose_bytes, Packing::nbytes);
-        if nbytes > 0 && writing.pledge.is_none() {
+        if nbytes > 0 && writing.put.is_none() {
             let (shape, site) = (vec![nbytes as u64], &own.site);
             let meta = &Description::Array { dtype: "|u1", shape, order: Order::C }.to_meta();
-            writing.pledge = Some(match own.room {
+            writing.put = Some(match own.room {
                 Some(room) => room.start_put(meta, site)?,
                 None if nbytes >= LEAST_BYTES_TO_STORE => {
                     line.pack(&own.tiles, nbytes)?.start_put(meta, site)?
                 }
                 None => Source::joined(&own.tiles, Order::C, |parts| {
                     let value = Value { meta, site, ..Value::new(parts) };
-                    line.start_put(value, Backup::AfterTheCopy).map(|(pledge, _)| pledge)
+                    line.start_put(value, Backup::AfterTheCopy)
                 })?,
             });
         }
         let (plain, inner): (&[u8], &[Handle]) =
             if self.shares.rank == 0 { (&own.plain.0, &own.plain.1) } else { (&[], &[]) };
         let share = Share { step: own.step, new_layout, has_value: nbytes > 0, plain };
-        self.tell(Some(share), &Vec::from_iter(writing.pledge.iter().chain(inner)), line.wait)?;
-        *writing = Writing { pledge: None, is_sent: true };
+        let pledge = writing.put.iter().map(|(pledge, _)| pledge);
+        self.tell(Some(share), &Vec::from_iter(pledge.chain(inner)), line.wait)?;
+        let put = writing.put.take().map(|(_, put)| put);
+        writing.is_sent = true;
+        self.replace_last(own.step.map(|_| LastStep::new(own, put)));
         Ok(())
     }
 
@@ -266,19 +322,26 @@ impl TeamWriter {
         // A forked child must take no lock.
         if self.shares.worker.check().is_ok() {
             self.calls.ranks.let_go("this writer");
+            self.replace_last(None);
         }
     }
 
-    fn state(&self) -> Result<MutexGuard<'_, State>> {
-        self.shares.worker.check()?;
-        match self.state.try_lock() {
-            Ok(state) => Ok(state),
-            Err(TryLockError::Poisoned(state)) => Ok(state.into_inner()),
-            Err(TryLockError::WouldBlock) => Err(self.fail_as_busy()),
-        }
+    fn state(&self) -> Result<Held<'_>> {
+        let (worker, own) = (&self.shares.worker, Some(thread::current().id()));
+        worker.check()?;
+        let state = match self.state.try_lock() {
+            Ok(state) => state,
+            Err(TryLockError::Poisoned(state)) => state.into_inner(),
+            Err(TryLockError::WouldBlock) if *worker.lock(&self.caller)? == own => {
+                return Err(interrupts_its_own());
+            }
+            Err(TryLockError::WouldBlock) => return Err(self.fail_as_busy()),
+        };
+        *worker.lock(&self.caller)? = own.filter(|_| !is_in_task());
+        Ok(Held(state, self))
     }
 
-    fn open_state(&self) -> Result<MutexGuard<'_, State>> {
+    fn open_state(&self) -> Result<Held<'_>> {
         let state = self.state()?;
         if state.is_closing && !matches!(state.end, Some(Err(_))) {
             return Err(refused("this writer has been closed; open another"));
@@ -321,6 +384,7 @@ impl TeamWriter {
         let mut is_unavailable = false;
         loop {
             if let Some(end) = state.end.clone().or_else(|| ranks.end().map(|end| Err(end.why))) {
+                self.replace_last(None);
                 return end;
             }
             let message = match (ranks.worker.try_recv(select), &state.held_up_by) {
@@ -333,24 +397,32 @@ impl TeamWriter {
                 Ok(message) => open(&message)?,
                 Err(_) if ranks.has_ended() => continue,
                 Err(error) if error.kind == ErrorKind::Timeout => return Err(state.why_late()),
-                Err(error) if error.kind == ErrorKind::PeerGone => News::Ended(has_gone(0)),
+                Err(error) if error.kind == ErrorKind::PeerGone => {
+                    News::Ended(ranks.end_with(ranks.has_gone(0)))
+                }
                 Err(error) => return Err(error),
             };
             is_unavailable = matches!(&news, News::HeldUp(it) if it.kind == ErrorKind::Unavailable);
             state.held_up_by = None;
             match news {
-                News::Opened { last_step } => state.opened_after = Some(last_step),
+                News::Opened { last_step } => {
+                    state.opened_after = Some(last_step);
+                    ranks.note_opened(&self.name);
+                }
                 News::Confirmed => state.unconfirmed -= 1,
                 News::HeldUp(error) => state.held_up_by = Some(error),
-                News::Closed => state.end = Some(Ok(())),
-                News::Ended(error) => {
+                News::Closed => {
+                    state.end = Some(Ok(()));
+                    ranks.note_closed();
+                }
+                News::Ended(Ending { why: error, gone, .. }) => {
                     // No repeat can help.
                     let why = if may_pass(&error) {
                         Error { kind: ErrorKind::NotSaved, ..error }
                     } else {
                         error
                     };
-                    ranks.end_here(Ending { why: why.clone(), unused: None });
+                    ranks.end_here(Ending { why: why.clone(), unused: None, gone });
                     state.end = Some(Err(why));
                 }
             }
@@ -361,6 +433,32 @@ impl TeamWriter {
 impl Drop for TeamWriter {
     fn drop(&mut self) {
         self.abort();
+    }
+}
+
+impl Deref for Held<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl DerefMut for Held<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.0
+    }
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        _ = self.1.shares.worker.lock(&self.1.caller).map(|mut it| it.take());
+    }
+}
+
+impl Outgoing<'_> {
+    fn plain_fingerprint(&self) -> Fingerprint {
+        Fingerprint::of(&self.plain.0, &Vec::from_iter(&self.plain.1))
     }
 }
 
@@ -378,8 +476,8 @@ impl State {
 
 impl<'a> Step<'a> {
     fn checked(self) -> Result<Outgoing<'a>> {
-        let Self { tiles, plain_keys, plain, step, site } = self;
-        let mut layout = RankLayout { tiles: Vec::new(), plain_keys };
+        let Self { tiles, plain_keys, empty_keys, plain, step, site } = self;
+        let mut layout = RankLayout { tiles: Vec::new(), plain_keys, empty_keys };
         tiles.iter().try_for_each(|tile| layout.add(tile))?;
         let in_c_order = |StepTile { elements, significant, order, .. }: StepTile<'a>| {
             (if order == Order::C { elements } else { elements.transposed() }, significant)

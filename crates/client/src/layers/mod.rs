@@ -7,6 +7,7 @@
 //! | `packing` | a put whose bytes the caller writes over many calls | `arrays` |
 //! | `filling` | a put whose bytes the caller writes, while its backup follows | `saves` |
 //! | `stowed`, beside this folder | calls about streams, and the objects in those | `streams` |
+//! | `sleeper` | a call that sleeps until another wakes it | `streams` |
 //! | `unheld` | reading a published object with no worker to hold its handles | `saves` |
 
 mod filling;
@@ -14,14 +15,18 @@ mod heading;
 mod packing;
 mod pieces;
 mod ranks;
+pub(crate) mod sleeper;
 pub mod unheld;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use filling::Filling;
 pub use heading::Heading;
 use moorings_ipc::{Address, Call, Outcome, PublishedCall};
 pub use packing::Packing;
 pub use pieces::{MOST_PIECE_BYTES, Piece};
-pub use ranks::{Ranks, has_gone, out_of_step, reported};
+pub use ranks::{Ranks, out_of_step, reported};
+pub use sleeper::Sleeper;
 
 use crate::{Result, To, Wait, Worker, WorkerId};
 pub use crate::{
@@ -39,7 +44,21 @@ pub fn start_of_body(handles: &[crate::Handle]) -> Result<(Vec<u8>, Vec<moorings
     crate::packing::pack(handles).map(crate::published::start_of_body)
 }
 
+/// For a call that would have to wait for one that it has interrupted.
+pub fn interrupts_its_own() -> crate::Error {
+    refused(
+        "this thread is already in a call of the same writer, reader or item, as when a signal's handler interrupts \
+         one; let the handler raise an exception or set a flag, and make this call after it",
+    )
+}
+
 impl Worker {
+    /// It fails in a forked child, where a thread that is no longer there may have the lock.
+    pub fn lock<'a, T>(&self, mutex: &'a Mutex<T>) -> Result<MutexGuard<'a, T>> {
+        self.session().check_not_inherited()?;
+        Ok(mutex.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
     /// Raises these marks in the log's table, and gives all that begin with one of `starts`.
     pub fn marks(
         &self,

@@ -55,7 +55,7 @@ impl Packing {
     }
 
     /// Gives a pledge, as [`Worker::start_put`] does. After that the bytes must be left alone.
-    pub fn start_put(&self, meta: &[u8], site: &str) -> Result<Handle> {
+    pub fn start_put(&self, meta: &[u8], site: &str) -> Result<(Handle, StartedPut)> {
         let (session, pin) = (self.worker.session(), self.room.pin().id());
         let (put, size) = (session.new_call_id(), self.len as u64);
         session.request(|outbox| outbox.push(&Request::Pledge(put), false))?;
@@ -65,7 +65,6 @@ impl Packing {
         let call = Call::Put { pin, site: site.into(), to: Vec::new() };
         let (saving, worker) = (session.start_as(put, || Ok(call))?, self.worker.clone());
         let ending = move |outcome| Handle::from_outcome(&worker, outcome, &Label::default());
-        drop(StartedPut::new(&self.worker, saving.detach(), Box::new(ending)));
-        Ok(pledge)
+        Ok((pledge, StartedPut::new(&self.worker, saving.detach(), Box::new(ending))))
     }
 }

@@ -72,6 +72,7 @@ pub(crate) struct Session {
     connection: Arc<Connection>,
     pub next_serial: AtomicU64,
     pub allowance: allowance::Allowance,
+    pub woken: crate::layers::sleeper::Woken,
     /// A thread is waiting for the node to confirm that the worker has left.
     leaving: AtomicBool,
     /// See [`Self::shut`].
@@ -122,6 +123,7 @@ impl Session {
                 connection,
                 next_serial: AtomicU64::new(1),
                 allowance: Default::default(),
+                woken: Default::default(),
                 leaving: AtomicBool::new(false),
                 is_shut: AtomicBool::new(false),
                 disconnected: AtomicBool::new(false),
@@ -274,7 +276,7 @@ impl Session {
         }
     }
 
-    fn check_not_inherited(&self) -> Result<()> {
+    pub fn check_not_inherited(&self) -> Result<()> {
         if self.is_inherited() { Err(self.explain(End::Inherited)) } else { Ok(()) }
     }
 

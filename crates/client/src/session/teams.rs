@@ -8,7 +8,7 @@
 //! Invariant: sending news never waits and never fails for want of time or room, and it arrives behind all that its
 //! sender had sent before.
 
-use std::{collections::BTreeSet, hash::BuildHasher};
+use std::{collections::BTreeSet, hash::BuildHasher, sync::Weak};
 
 use moorings_ipc::{Call, Request};
 use moorings_types::{Handles, WorkerId};
@@ -16,7 +16,12 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Letter, Session};
-use crate::{Error, Tag, envelope::Envelope, layers::Heading, packing::Layout};
+use crate::{
+    Error, Tag,
+    envelope::Envelope,
+    layers::{Heading, Ranks},
+    packing::Layout,
+};
 
 pub(super) const NEWS: Tag = Tag::Team(0);
 
@@ -52,6 +57,8 @@ pub struct Ending {
     pub why: Error,
     /// The count of a team that some rank has left unused. All of the family from there on end for the same reason.
     pub unused: Option<u64>,
+    /// A worker that has gone. All the teams that have it end for the same reason.
+    pub gone: Option<WorkerId>,
 }
 
 /// A program may make a team at every step, and keep them all or give each a new name. So a call looks only at its own
@@ -63,7 +70,7 @@ pub(crate) struct Teams {
     /// For each family that has an unused team on some rank, the end that names the earliest.
     ends: FxHashMap<u64, Ending>,
     /// The teams that have not ended here, and those of them in which no call has been entered.
-    live: FxHashSet<TeamId>,
+    live: FxHashMap<TeamId, Weak<Ranks>>,
     unused: BTreeSet<TeamId>,
     leavers: FxHashMap<TeamId, Vec<(WorkerId, Leaving)>>,
     /// For each team that has ended here, the ranks that may not know, and so may yet send it parts.
@@ -73,14 +80,18 @@ pub(crate) struct Teams {
 }
 
 impl Teams {
-    pub fn make(&mut self, workers: &[WorkerId], name: &str) -> TeamId {
+    pub fn make(&mut self, workers: &[WorkerId], name: &str, ranks: Weak<Ranks>) -> TeamId {
         let family = FxBuildHasher.hash_one((workers, name));
         let made = self.made.entry(family).or_default();
         let team = TeamId { family, count: *made };
         *made += 1;
-        self.live.insert(team);
+        self.live.insert(team, ranks);
         self.unused.insert(team);
         team
+    }
+
+    pub fn live(&self) -> Vec<Weak<Ranks>> {
+        self.live.values().cloned().collect()
     }
 
     pub fn note_entered(&mut self, team: TeamId) {
@@ -127,7 +138,7 @@ impl Teams {
     }
 
     pub fn drop_plan(&mut self, team: TeamId, plan: u64) {
-        if self.live.contains(&team) {
+        if self.live.contains_key(&team) {
             self.dropped_plans.entry(team.tag()).or_default().insert(plan);
         }
     }
@@ -144,7 +155,7 @@ impl Teams {
         let team = leaving.team;
         self.unaware.entry(team).and_modify(|ranks| _ = ranks.remove(&sender));
         self.note_end(&leaving);
-        let is_live = self.live.contains(&team);
+        let is_live = self.live.contains_key(&team);
         if is_live || self.made.get(&team.family).is_none_or(|made| team.count >= *made) {
             self.leavers
                 .entry(team)

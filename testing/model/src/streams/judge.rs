@@ -16,7 +16,10 @@ pub struct Judge {
     bound: Option<(usize, WhenFull)>,
     items: Vec<Item>,
     cursors: BTreeMap<String, Cursor>,
-    writers: BTreeMap<usize, Terms>,
+    /// Each with the highest step when it opened.
+    writers: BTreeMap<usize, (Terms, Option<i64>)>,
+    /// The items that a stream which waits is keeping for its next cursor, while it has none.
+    unclaimed: Vec<usize>,
     readers: BTreeMap<usize, Reader>,
     /// How each writer has gone since the last one opened: whether it died, and whether it may end loops.
     gone: BTreeSet<(bool, bool)>,
@@ -71,9 +74,13 @@ impl Judge {
         self.items.iter().filter_map(|item| item.step).max()
     }
 
+    pub fn may_skip(&self, party: usize, step: Option<i64>) -> bool {
+        self.writers.get(&party).is_some_and(|(terms, highest)| terms.resume && step <= *highest)
+    }
+
     pub fn writer_opened(&mut self, party: usize, terms: &Terms) {
-        self.writers.retain(|_, other| !(other.is_team && terms.is_team));
-        self.writers.insert(party, terms.clone());
+        self.writers.retain(|_, (other, _)| !(other.is_team && terms.is_team));
+        self.writers.insert(party, (terms.clone(), self.highest_step()));
         self.bound = Some((terms.keep as usize, terms.when_full));
         terms.cursors.iter().for_each(|cursor| self.make_cursor(cursor));
         self.gone.clear();
@@ -97,12 +104,14 @@ impl Judge {
     }
 
     pub fn closed(&mut self, party: usize, has_died: bool) {
-        self.gone.extend(self.writers.remove(&party).map(|terms| (has_died, terms.end)));
+        self.gone.extend(self.writers.remove(&party).map(|(terms, _)| (has_died, terms.end)));
         self.readers.remove(&party);
     }
 
     pub fn cursor_removed(&mut self, cursor: &str) {
+        let present = self.present();
         self.cursors.remove(cursor);
+        self.keep_unclaimed(present);
         self.readers.retain(|_, reader| reader.cursor.as_deref() != Some(cursor));
         self.items.iter_mut().for_each(|item| _ = item.to_do.remove(cursor));
     }
@@ -141,6 +150,7 @@ impl Judge {
         let older = Vec::from_iter(self.backlog().filter(|index| !self.is_lent(*index, None)));
         let to_do = self.cursors.keys().map(|cursor| (cursor.clone(), 0)).collect();
         self.items.push(Item { number, step, ticket, to_do });
+        self.keep_unclaimed(self.present());
         for index in older.into_iter().filter(|_| !waits) {
             if self.backlog().count() > keep {
                 for (cursor, _) in std::mem::take(&mut self.items[index].to_do) {
@@ -201,7 +211,7 @@ impl Judge {
     /// All that the stream must hold, and may, but for the items that wait for room.
     pub fn tickets(&self) -> BTreeSet<TicketId> {
         let shown = self.readers.values().flat_map(|it| it.loans.values().map(|loan| loan.0));
-        let items = self.backlog().chain(shown).chain(self.items.len().checked_sub(1));
+        let items = self.present().into_iter().chain(shown);
         let states = self.cursors.values().filter_map(|cursor| cursor.states.last().copied());
         items.map(|index| self.items[index].ticket).chain(states).collect()
     }
@@ -278,10 +288,22 @@ impl Judge {
 
     fn make_cursor(&mut self, name: &str) {
         if !self.cursors.contains_key(name) {
-            let present = Vec::from_iter(self.backlog().chain(self.items.len().checked_sub(1)));
+            let present = self.present();
+            self.unclaimed.clear();
             present.iter().for_each(|index| _ = self.items[*index].to_do.insert(name.into(), 0));
             let is_late = !self.items.is_empty();
             self.cursors.insert(name.into(), Cursor { is_late, ..Cursor::default() });
+        }
+    }
+
+    fn present(&self) -> BTreeSet<usize> {
+        let newest = self.items.len().checked_sub(1);
+        self.backlog().chain(newest).chain(self.unclaimed.iter().copied()).collect()
+    }
+
+    fn keep_unclaimed(&mut self, present: BTreeSet<usize>) {
+        if let Some((keep, WhenFull::Wait)) = self.bound.filter(|_| self.cursors.is_empty()) {
+            self.unclaimed = present.into_iter().rev().take(keep).collect();
         }
     }
 

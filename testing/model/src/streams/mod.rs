@@ -284,8 +284,11 @@ impl Streams {
                 let (step, ticket) = player.offer.expect("it has made one");
                 return self.judge.appended(index, (number, step, ticket));
             }
-            Answer::Skipped | Answer::Refused(Refusal::LowStep(_))
-                if player.offer.is_some_and(is_low) => {}
+            Answer::Skipped
+                if player
+                    .offer
+                    .is_some_and(|it| is_low(it) && self.judge.may_skip(index, it.0)) => {}
+            Answer::Refused(Refusal::LowStep(_)) if player.offer.is_some_and(is_low) => {}
             Answer::End => player.has_finished = true,
             Answer::WriterDied(told) => player.told = told,
             Answer::Refused(Refusal::Closed) if !self.judge.is_open(index) => {

@@ -5,7 +5,7 @@
 //! Invariants:
 //!
 //! - An item is in `items` while a cursor has yet to do it or it is the newest, and after that in `shown`
-//!   while a plot has it.
+//!   while a plot has it. A stream that waits and has lost all its cursors has its last `keep` there, for the next.
 //! - After each request nobody waits who could go on.
 
 use std::{
@@ -67,7 +67,7 @@ impl Stream {
     /// How many items some cursor has yet to do.
     pub fn backlog(&self) -> usize {
         let is_spare = self.items.last_key_value().is_some_and(|(_, newest)| newest.owed == 0);
-        self.items.len() - usize::from(is_spare)
+        if self.cursors.is_empty() { 0 } else { self.items.len() - usize::from(is_spare) }
     }
 
     /// How many it has ever had.
@@ -153,13 +153,14 @@ impl Stream {
         }
     }
 
-    /// Each new one starts at the oldest item.
+    /// Each new one starts at the oldest item. If the stream has lacked a cursor, it is told of all before that.
     pub(super) fn make_cursors(&mut self, names: &[String]) -> Result<(), Refusal> {
         let new = names.iter().filter(|name| !self.cursors.contains_key(*name));
         if self.cursors.len() + new.count() > MAX_CURSORS {
             return Err(Refusal::TooManyCursors);
         }
         let oldest = self.items.first_key_value().map_or(self.next_place, |(place, _)| *place);
+        let oldest = if self.keeps_for_a_cursor().is_some() { 0 } else { oldest };
         for name in names {
             if !self.cursors.contains_key(name) {
                 self.cursors.insert(name.clone(), Cursor::at(oldest, self.items.len() as u64));
@@ -173,10 +174,24 @@ impl Stream {
     pub(super) fn review(&mut self, place: u64, change: &mut Change) {
         let is_owed = |item: &Item| match change.has(Flaw::EndItemAtFirstDone) {
             true => item.lent > 0 || item.owed as usize >= self.cursors.len().max(1),
-            false => item.owed > 0,
+            false => item.owed > 0 || self.keeps_for_a_cursor().is_some(),
         };
         if place + 1 < self.next_place && self.items.get(&place).is_some_and(|it| !is_owed(it)) {
             self.end_item(place, change);
+        }
+    }
+
+    /// How many items it keeps for its next cursor, if it waits for its cursors and has none.
+    fn keeps_for_a_cursor(&self) -> Option<usize> {
+        let bound = self.bound.filter(|it| it.1 == WhenFull::Wait && self.cursors.is_empty());
+        bound.map(|(keep, _)| keep as usize)
+    }
+
+    pub(super) fn trim_unclaimed(&mut self, change: &mut Change) {
+        while self.keeps_for_a_cursor().is_some_and(|keep| self.items.len() > keep)
+            && let Some((&oldest, _)) = self.items.first_key_value()
+        {
+            self.end_item(oldest, change);
         }
     }
 
@@ -232,6 +247,7 @@ impl Stream {
             self.items.entry(place).and_modify(|item| item.owed -= 1);
             self.review(place, change);
         }
+        self.trim_unclaimed(change);
         cursor.state.into_iter().for_each(|state| change.discard(state));
         Ok(Answer::Done)
     }

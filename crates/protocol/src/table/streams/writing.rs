@@ -12,7 +12,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Writer {
     ends: bool,
-    resumes: bool,
+    /// If it resumes, the stream's highest step when it opened.
+    skips_up_to: Option<i64>,
     is_team: bool,
     /// The last step that it added, with that item's number.
     last: Option<(i64, u64)>,
@@ -57,8 +58,8 @@ impl Stream {
             let last_team = self.writers.iter().find(|(_, it)| it.is_team).map(|(party, _)| *party);
             last_team.into_iter().for_each(|last| self.close_writer(last, true, change));
         }
-        let writer =
-            Writer { ends: end, resumes: resume, is_team, last: None, answer: Answer::Done };
+        let skips_up_to = self.last_step.filter(|_| resume);
+        let writer = Writer { ends: end, skips_up_to, is_team, last: None, answer: Answer::Done };
         self.writers.insert(party, writer);
         (self.bound, self.ending) = (Some((keep, when_full)), Ending::NotYet);
         self.openings = self.openings.saturating_add(1);
@@ -141,6 +142,7 @@ impl Stream {
             self.writers.entry(writer).and_modify(|writer| writer.last = Some((step, number)));
         }
         place.checked_sub(1).into_iter().for_each(|previous| self.review(previous, change));
+        self.trim_unclaimed(change);
         number
     }
 
@@ -162,7 +164,7 @@ impl Writer {
         let (step, highest) = step.zip(highest).filter(|(step, highest)| step <= highest)?;
         Some(match self.last {
             Some((last, number)) if last == step => Answer::Repeated(number),
-            _ if self.resumes => Answer::Skipped,
+            _ if Some(step) <= self.skips_up_to => Answer::Skipped,
             _ => Answer::Refused(Refusal::LowStep(highest)),
         })
     }

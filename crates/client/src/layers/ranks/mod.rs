@@ -2,11 +2,13 @@
 //!
 //! Invariant: a rank that will say no more tells those who might wait for it. One that fails tells all, and so does
 //! each that this makes fail, since the first may die meanwhile. They still finish the calls that it had finished.
-//! In a team that [is led](Ranks::is_led), rank 0 alone tells all.
+//! In a team that is led, as a writer's is, rank 0 alone tells all.
+
+mod kin;
 
 use std::{
     mem,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
@@ -14,6 +16,7 @@ use moorings_shm::awake_time;
 use moorings_types::WorkerId;
 use rustc_hash::FxHashSet;
 
+use self::kin::Kin;
 use super::Heading;
 use crate::{
     Error, ErrorKind, Result, Tag, Wait, Worker,
@@ -35,10 +38,13 @@ pub struct Ranks {
     pub rank: usize,
     pub tag: Tag,
     /// What errors call it.
-    pub kind: &'static str,
+    kind: &'static str,
     /// Rank 0 always listens, and the others hear only from it. So they need tell nobody else of a failure.
-    pub is_led: bool,
+    is_led: bool,
+    /// The name under which its ranks joined, if they did.
+    joined_as: Option<String>,
     team: TeamId,
+    kin: Arc<Kin>,
     state: Mutex<State>,
 }
 
@@ -50,6 +56,8 @@ struct State {
     own_calls: u64,
     /// Those who expect messages of this rank.
     partners: FxHashSet<WorkerId>,
+    /// The rank whose worker a call has just found to be gone.
+    found_gone: Option<usize>,
     /// What every call raises from now on.
     end: Option<Ending>,
 }
@@ -67,33 +75,71 @@ pub fn out_of_step(rank: usize) -> Error {
     ))
 }
 
-pub fn has_gone(rank: usize) -> Error {
+fn gone(rank: usize, worker: WorkerId) -> Ending {
     let why = format!("the worker of rank {rank} has left or was expelled; connect a new team");
-    Error::new(ErrorKind::PeerGone, why)
+    Ending { gone: Some(worker), ..alone(Error::new(ErrorKind::PeerGone, why)) }
 }
 
 /// An end of one team, which leaves the rest of its family be.
 fn alone(why: Error) -> Ending {
-    Ending { why, unused: None }
+    Ending { why, unused: None, gone: None }
 }
 
 impl Ranks {
-    pub fn new(worker: &Worker, ids: Vec<WorkerId>, rank: usize, name: &str) -> Self {
-        let team = worker.session().inbox().teams.make(&ids, name);
-        let (worker, state) = (worker.clone(), Mutex::default());
-        let (tag, kind) = (team.tag(), "team");
-        let ranks = Self { worker, ids, rank, tag, kind, is_led: false, team, state };
-        ranks.add_partners(0..if rank == 0 { ranks.ids.len() } else { 1 });
+    pub fn new(worker: &Worker, ids: Vec<WorkerId>, rank: usize, name: &str) -> Arc<Self> {
+        Self::make(worker, (ids, rank), name, |_| {})
+    }
+
+    /// A join gives each team a name of its own, so none need be matched by its order, or can be left unused.
+    pub fn joined(
+        worker: &Worker,
+        ids: Vec<WorkerId>,
+        rank: usize,
+        name: &str,
+        id: u64,
+    ) -> Arc<Self> {
+        let own_name = format!("{name} {id:016x}");
+        let ranks =
+            Self::make(worker, (ids, rank), &own_name, |it| it.joined_as = Some(name.into()));
+        ranks.enter(None, None);
         ranks
+    }
+
+    /// One of the teams of the writer that this team opens in this call.
+    pub fn for_writer(&self, purpose: &str, call: u64) -> Arc<Self> {
+        let name = format!("{purpose} of call {call} of {:?}", self.tag);
+        let ranks = Self::make(&self.worker, (self.ids.clone(), self.rank), &name, |it| {
+            (it.kind, it.is_led, it.kin) = ("writer", true, self.kin.clone());
+        });
+        ranks.enter(None, None);
+        ranks
+    }
+
+    fn make(
+        worker: &Worker,
+        (ids, rank): (Vec<WorkerId>, usize),
+        name: &str,
+        adjust: impl FnOnce(&mut Self),
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|own| {
+            let team = worker.session().inbox().teams.make(&ids, name, own.clone());
+            let (worker, tag, kind) = (worker.clone(), team.tag(), "team");
+            let (is_led, joined_as, kin, state) = Default::default();
+            let mut ranks =
+                Self { worker, ids, rank, tag, kind, is_led, joined_as, team, kin, state };
+            ranks.add_partners(0..if rank == 0 { ranks.ids.len() } else { 1 });
+            adjust(&mut ranks);
+            ranks
+        })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Such a team has nobody to disagree with, so it never ends and waits for no earlier one.
+    /// Such a team has nobody to disagree with, so it never ends and waits for no earlier one. A writer has its readers.
     pub fn is_of_one(&self) -> bool {
-        self.ids.len() == 1
+        self.ids.len() == 1 && !self.is_led
     }
 
     pub fn add_partners(&self, partners: impl Iterator<Item = usize>) {
@@ -102,6 +148,9 @@ impl Ranks {
 
     /// Gives the next call's heading. The team counts as used from here, whatever becomes of that call.
     pub fn enter(&self, plan: Option<u64>, step: Option<i64>) -> Heading {
+        if !self.is_led {
+            self.kin.writers().lost = None;
+        }
         let mut state = self.state();
         let heading = Heading { number: state.finished, own_calls: state.own_calls, plan, step };
         if state.first_entered_at.is_none() {
@@ -160,7 +209,7 @@ impl Ranks {
              matched with the other ranks'; give each team a new name, the same on every rank",
             self.rank
         ));
-        Ending { why, unused: Some(count) }
+        Ending { why, unused: Some(count), gone: None }
     }
 
     /// Why this call can't go on, if it has yet to hear from the `awaited` ranks.
@@ -186,8 +235,8 @@ impl Ranks {
         if let Some((_, leaving)) = stopping {
             return Some(leaving.end.clone());
         }
-        let gone = silent.into_iter().find(|&rank| inbox.await_sender(self.ids[rank], session))?;
-        Some(alone(has_gone(gone)))
+        let rank = silent.into_iter().find(|&rank| inbox.await_sender(self.ids[rank], session))?;
+        Some(gone(rank, self.ids[rank]))
     }
 
     /// The team's end, if a message that has been set aside shows that its sender makes other calls.
@@ -213,9 +262,21 @@ impl Ranks {
         self.leave(end, false);
     }
 
+    /// The error of a call that finds this rank's worker gone.
+    pub fn has_gone(&self, rank: usize) -> Error {
+        self.state().found_gone = Some(rank);
+        gone(rank, self.ids[rank]).why
+    }
+
+    /// For an error that every rank is told as it is.
+    pub fn end_with(&self, why: Error) -> Ending {
+        let rank = self.state().found_gone.filter(|_| why.kind == ErrorKind::PeerGone);
+        Ending { gone: rank.map(|rank| self.ids[rank]), ..alone(why) }
+    }
+
     /// For an error that the other ranks may not have had.
     pub fn end_for(&self, error: &Error) -> Ending {
-        alone(match error.kind {
+        self.end_with(match error.kind {
             ErrorKind::PeerGone => error.clone(),
             _ => refused(format!(
                 "this {} has ended, so make a new one on every rank; {}",
@@ -243,10 +304,17 @@ impl Ranks {
     }
 
     fn leave(&self, end: Ending, has_failed: bool) {
+        if self.leave_alone(end.clone(), has_failed) {
+            self.end_kin(&end, has_failed);
+        }
+    }
+
+    /// Says whether it had yet to end.
+    fn leave_alone(&self, end: Ending, has_failed: bool) -> bool {
         let (finished, mut partners) = {
             let mut state = self.state();
             if state.end.is_some() {
-                return;
+                return false;
             }
             state.end = Some(end.clone());
             (state.finished, mem::take(&mut state.partners))
@@ -262,6 +330,7 @@ impl Ranks {
         session.sort_mail(&mut inbox, u64::MAX);
         drop(inbox);
         session.send_news(told.into_iter(), &leaving);
+        true
     }
 }
 

@@ -84,7 +84,8 @@ def start(voters, tmp_path):
 @pytest.fixture
 def connect(start):
     """Connects workers that are closed at the end of the test, before their clusters stop."""
-    with contextlib.ExitStack() as stack:
+    # A test may leave a fault in place, and so its workers' last messages unsafe.
+    with contextlib.suppress(moorings.Timeout, moorings.Expelled), contextlib.ExitStack() as stack:
         yield lambda node, name=None: stack.enter_context(moorings.connect(node.address, name=name))
 
 

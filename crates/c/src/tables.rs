@@ -164,7 +164,7 @@ impl moorings_plan_t {
 extern "C" fn secure_all_mail() {
     let wait = Wait::at_most(Worker::CLOSE_PATIENCE);
     for worker in WORKERS.with(|all| Vec::from_iter(all.values().cloned())) {
-        _ = worker.secure_mail(wait);
+        worker.secure_mail_at_exit(wait);
     }
 }
 

@@ -149,8 +149,10 @@ pub extern "C" fn moorings_worker_id_length(worker: moorings_worker) -> usize {
 /// Drops every handle and leaves, as the end of the process does. Closing again does nothing.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_close(worker: moorings_worker) {
-    guard(|| match worker.take() {
-        Some((worker, _handles)) => worker.close(Wait::at_most(Worker::CLOSE_PATIENCE)).or(Ok(())),
-        None => Ok(()),
+    guard(|| {
+        if let Some((worker, _handles)) = worker.take() {
+            worker.close_or_complain(Wait::at_most(Worker::CLOSE_PATIENCE));
+        }
+        Ok(())
     });
 }

@@ -37,6 +37,7 @@ mod published;
 mod put;
 mod put_again;
 mod recv;
+mod safety;
 mod select;
 mod send;
 mod session;

@@ -335,20 +335,6 @@ impl Worker {
         Ok(Some(Wrapper { session, body, to, carried }))
     }
 
-    /// Returns once everything sent so far is on a second host, as far as any can take it. That is its
-    /// receiver's, unless that is silent. So nothing that the worker does next outlives those messages.
-    pub fn secure_mail(&self, wait: Wait) -> Result<()> {
-        let session = self.session();
-        let (now, hosts) = session.request(|outbox| {
-            Ok((outbox.unflushed.now(), outbox.unflushed.unsecured_hosts(self.worker_id().node)))
-        })?;
-        if !hosts.is_empty() {
-            session.call(Call::Secure(hosts), "earlier messages to reach other hosts", wait)?;
-        }
-        session.with_outbox(|outbox| outbox.unflushed.note_secured(now));
-        Ok(())
-    }
-
     /// Returns once everything sent so far has reached its receiver's host.
     pub fn flush(&self, wait: Wait) -> Result<()> {
         let session = self.session();

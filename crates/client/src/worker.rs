@@ -128,7 +128,7 @@ impl Worker {
     /// Drops every handle and leaves; the name is free once this returns `Ok`. The worker is closed
     /// even if the node is too slow to say so. Closing again does nothing.
     pub fn close(&self, wait: Wait) -> Result<()> {
-        self.session().close(wait)
+        self.session().close(wait).map(drop)
     }
 
     /// Closes it for every thread but this one, which passes handles on, closes it, and then ends.

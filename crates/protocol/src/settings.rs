@@ -184,6 +184,8 @@ pub enum Flaw {
     DeliverWithoutBody,
     /// A sender keeps to its deputy, although that does not answer.
     SilentDeputy,
+    /// A wait for safe mail ends as soon as no deputy is at hand.
+    GiveUpOnMail,
     /// A receiver does not wait for what the view says that a deputy has.
     NoWaitForDeputy,
     /// The messages that wait for a put are lost with their sender's host.

@@ -60,6 +60,7 @@ caught! {
     forget_unreadable: ForgetUnreadable breaks NotFreedEarly with damage;
     deliver_without_body: DeliverWithoutBody breaks NotFreedEarly;
     silent_deputy: SilentDeputy breaks Outlives with mail;
+    give_up_on_mail: GiveUpOnMail breaks Cause;
     no_wait_for_deputy: NoWaitForDeputy breaks Outlives with mail;
     lose_held_back: LoseHeldBack breaks Outlives with mail;
     no_word_of_opening: NoWordOfOpening breaks NotFreedEarly;

@@ -142,6 +142,13 @@ fn mail_outlives_hosts_that_die_while_it_waits() {
 }
 
 #[test]
+fn mail_outlives_its_host_beyond_a_mesh_too() {
+    let options = Options { actions: 2_000, mail: true, gathered: true, ..Options::default() };
+    let total = all_pass((0..100).map(|seed| (seed, options)).collect());
+    assert!(total.nodes_expelled > 100, "{total:?}");
+}
+
+#[test]
 fn puts_that_are_sent_before_they_end_keep_the_promises() {
     let fused = Options { actions: 1_000, fused: true, ..Options::default() };
     let options = |seed: u64| Options { aimed: seed % 2 == 1, ambush: seed % 4 < 2, ..fused };

@@ -221,14 +221,17 @@ impl Session {
         self.shared.wake_all();
     }
 
-    /// Leaves, and waits for the node to say that it has seen that, and that the worker's messages are safe.
-    pub fn close(&self, wait: Wait) -> Result<()> {
-        let Some(call) = self.leave(true) else { return Ok(()) };
+    /// Leaves, and waits for the node to say that it has seen that. The inner result says whether the
+    /// worker's messages are safe.
+    pub fn close(&self, wait: Wait) -> Result<Result<()>> {
+        let Some(call) = self.leave(true) else { return Ok(Ok(())) };
         let result = self.wait_for("the node to see this worker leave", wait, || {
-            let done = self.notices().answers.remove(&call).is_some()
-                || self.is_disconnected()
-                || self.shared.is_expelled();
-            Ok(if done { Step::Ready(()) } else { Step::Await(self.shared.notice_signal()) })
+            let has_ended = self.is_disconnected() || self.shared.is_expelled();
+            Ok(match self.notices().answers.remove(&call) {
+                Some(answer) => Step::Ready(answer.map(drop)),
+                None if has_ended => Step::Ready(Err(self.explain(End::Expelled))),
+                None => Step::Await(self.shared.notice_signal()),
+            })
         });
         self.leaving.store(false, SeqCst);
         self.connection.nudge();

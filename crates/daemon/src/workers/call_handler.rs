@@ -298,9 +298,7 @@ impl CallHandler<'_> {
         let view = self.view_revision();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {
-            (Reason::Down, Waiting::Body(_)) | (Reason::NoBackup, Waiting::Mail) => {
-                return self.answer(key, Ok(Outcome::Nothing));
-            }
+            (Reason::Down, Waiting::Body(_)) => return self.answer(key, Ok(Outcome::Nothing)),
             (Reason::Behind, Waiting::Peers(call)) => {
                 call.take().map(|call| Waiting::View { after: view, call })
             }

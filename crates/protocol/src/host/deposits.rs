@@ -20,6 +20,9 @@ const SILENT_AFTER: Duration = ASK_AFTER.saturating_add(ANSWER_WITHIN);
 /// Senders wait while unsafe mail is this old, if a third host could take it.
 const OLDEST_UNSAFE: Duration = Duration::from_secs(2);
 
+/// Mail that is still unsafe at this age goes to a second deputy too, since the first may be slow.
+const HASTEN_AFTER: Duration = Duration::from_millis(1750);
+
 /// A deputy that had no room is asked again after this long.
 const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 
@@ -50,7 +53,7 @@ struct Given {
 
 impl Host {
     /// Ends with [`Event::Done`] once all the mail that is on its way to these hosts is safe, or with
-    /// [`Reason::NoBackup`] once the rest is for silent ones, and no third can take it. It outlasts the worker.
+    /// [`Reason::NoBackup`] once the rest is for a silent one, and the view has no third. It outlasts the worker.
     pub fn secure_mail(&mut self, worker: WorkerId, call: CallId, hosts: &[NodeId]) {
         let unsafe_mail = |host: &NodeId| {
             let mail = &self.links.get(host)?.unhandled;
@@ -82,13 +85,19 @@ impl Host {
             hosts.retain(|(host, last)| {
                 self.links.get(host).is_some_and(|link| link.unhandled.safe() < *last)
             });
-            if hosts.iter().all(|(host, _)| self.is_silent(*host) && !self.has_a_third_for(*host)) {
+            if hosts.iter().all(|(host, _)| self.is_silent(*host) && self.lacks_a_third(*host)) {
                 let result = hosts.is_empty().then_some(Outcome::Nothing).ok_or(Reason::NoBackup);
                 self.events.push_back(HostEvent::Node(Event::Done { worker, call, result }));
             } else {
                 self.safekeeping.waits.insert((worker, call), hosts);
             }
         }
+    }
+
+    /// Whatever else keeps mail from a deputy may pass, as an election or a cut does.
+    fn lacks_a_third(&self, peer: NodeId) -> bool {
+        self.node.as_ref().is_some_and(|node| node.view().members.len() <= 2)
+            || self.settings.has(Flaw::GiveUpOnMail) && !self.has_a_third_for(peer)
     }
 
     /// For each look, which is `step` after the last. Says whether there must be another.
@@ -168,10 +177,10 @@ impl Host {
             })
     }
 
-    /// The other members that stay and answer. A host that doubts most has none, as the fault may be its own.
+    /// The other members that stay and answer. A host that most fail has none, as the fault may be its own.
     fn thirds_for(&self, peer: NodeId) -> impl Iterator<Item = NodeId> {
-        let is_misled = self.reach.is_misled() || self.reach.health().is_isolated;
-        self.node.iter().filter(move |_| !is_misled).flat_map(move |node| {
+        let is_troubled = self.reach.is_overloaded() || self.reach.health().is_isolated;
+        self.node.iter().filter(move |_| !is_troubled).flat_map(move |node| {
             let others = node.view().members.keys().copied();
             others.filter(move |&it| {
                 let answers = || !self.is_silent(it) && !self.is_away(it);
@@ -182,24 +191,35 @@ impl Host {
         })
     }
 
-    /// The one that has most already. Or else one in another rack, and the next by id, which spreads the senders.
-    fn deputy_for(&self, peer: NodeId) -> Option<NodeId> {
-        let (node, room) = (self.node.as_ref()?, self.links.get(&peer)?.unhandled.room());
-        let (view, me) = (node.view(), node.id());
+    /// The best, and while that leaves mail unsafe for too long, the next best too. The best has most already.
+    /// Or else it is not slow, is in another rack, and is the next by id, which spreads the senders.
+    fn deputies_for(&self, peer: NodeId) -> Vec<NodeId> {
+        let (Some(node), Some(link)) = (&self.node, self.links.get(&peer)) else {
+            return Vec::new();
+        };
+        let (view, me, mail) = (node.view(), node.id(), &link.unhandled);
         let given = |third| self.safekeeping.given.get(&peer)?.get(&third);
         let has_room = |third: &NodeId| {
-            room <= allowance(view.members[third].profile.store_bytes)
+            mail.room() <= allowance(view.members[third].profile.store_bytes)
                 && given(*third).is_none_or(|it| it.refuses_until <= self.now)
         };
-        self.thirds_for(peer).filter(has_room).min_by_key(|&third| {
-            let has = given(third).map_or(0, |it| it.last);
-            (Reverse(has), !view.racks_differ(me, third), third < me, third)
-        })
+        let best_but = |other: Option<NodeId>| {
+            let thirds = self.thirds_for(peer).filter(|it| Some(*it) != other && has_room(it));
+            thirds.min_by_key(|&third| {
+                let has = given(third).map_or((0, 0), |it| (it.safe, it.last));
+                let is_in_rack = !view.racks_differ(me, third);
+                (Reverse(has), node.knows_as_slow(third), is_in_rack, third < me, third)
+            })
+        };
+        let best = best_but(None);
+        let is_late = best.is_some_and(|it| given(it).is_some())
+            && mail.age_after(mail.safe()) >= HASTEN_AFTER;
+        Vec::from_iter(best.into_iter().chain(is_late.then(|| best_but(best)).flatten()))
     }
 
     /// With no leader, none could be named.
     fn has_a_third_for(&self, peer: NodeId) -> bool {
-        self.has_fresh_beats() && self.deputy_for(peer).is_some()
+        self.has_fresh_beats() && !self.deputies_for(peer).is_empty()
     }
 
     /// At a look, the deputy is told even if there is nothing new, to find out that it still answers.
@@ -211,7 +231,7 @@ impl Host {
         let is_behind = had_deputy && mail.age_after(mail.handled()) >= ASK_AFTER;
         let needs_deputy = mail.room() > 0 && (is_behind || self.is_silent(peer));
         let is_overdue = mail.age_after(mail.safe()) >= OLDEST_UNSAFE && self.has_a_third_for(peer);
-        if let Some(deputy) = needs_deputy.then(|| self.deputy_for(peer)).flatten() {
+        for deputy in needs_deputy.then(|| self.deputies_for(peer)).into_iter().flatten() {
             self.deposit(peer, deputy, is_look);
         }
         let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&peer)) else { return };
@@ -227,7 +247,10 @@ impl Host {
 
     /// Works out how much is safe, and releases the deputies that add nothing to that.
     fn take_stock_of_deputies(&mut self, to: NodeId) {
-        let chosen = self.safekeeping.given.get(&to).and_then(|_| self.deputy_for(to));
+        if !self.safekeeping.given.contains_key(&to) {
+            return;
+        }
+        let chosen = self.deputies_for(to);
         let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&to)) else { return };
         let Some(all) = self.safekeeping.given.get_mut(&to) else { return };
         let (view, from, handled) = (node.view().clone(), node.id(), link.unhandled.handled());
@@ -244,7 +267,7 @@ impl Host {
         let (safe, best) = best.map_or((0, None), |(safe, _, deputy)| (safe, Some(deputy)));
         link.unhandled.set_deposited(safe);
         all.retain(|&deputy, given| {
-            let is_in_use = best == Some(deputy) || chosen == Some(deputy);
+            let is_in_use = best == Some(deputy) || chosen.contains(&deputy);
             let enough = if is_in_use { handled } else { safe.max(handled) };
             let has_more = given.awaited.map_or(given.last, |(_, last)| last) > enough;
             let is_kept = has_more || self.now < given.refuses_until;

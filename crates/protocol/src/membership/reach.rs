@@ -70,12 +70,18 @@ pub(crate) struct Reach {
     choice: Choice,
     lags: Lags,
     is_misled: bool,
+    is_overloaded: bool,
     health: Health,
 }
 
 impl Reach {
     pub fn is_misled(&self) -> bool {
         self.is_misled
+    }
+
+    /// Whether, beyond a mesh, most peers are late again and again, or most neighbours that still run are doubted.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
     }
 
     pub fn health(&self) -> &Health {
@@ -150,6 +156,10 @@ impl Reach {
         let doubts_most = neighbours.intersection(&self.doubts).count() * 2 > neighbours.len();
         self.is_misled =
             !settings.is_mesh(view) && (doubts_most || self.lags.longest() >= patience);
+        let running = || neighbours.iter().filter(|it| !has_lapsed(it));
+        let doubted = running().filter(|it| self.doubts.contains(it)).count();
+        self.is_overloaded =
+            !settings.is_mesh(view) && (lag.is_some() || doubted * 2 > running().count());
         let is_stranger = |node| !neighbours.contains(&node) && !self.doubts.contains(&node);
         let (facts, is_misled) = ((me, view, liveness), self.is_misled());
         let chosen = self.choice.make(now, facts, settings, is_stranger, is_misled);

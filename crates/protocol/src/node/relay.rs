@@ -23,6 +23,10 @@ impl Node {
         self.relay(deputy, Relay::Deposit(deposit));
     }
 
+    pub(crate) fn knows_as_slow(&self, member: NodeId) -> bool {
+        self.cx.slow().contains(&member)
+    }
+
     /// Whether the member is neither being drained nor known to stop.
     pub(crate) fn will_stay(&self, member: NodeId) -> bool {
         self.view().is_staying(member) && !self.cx.is_known_to_stop(member)

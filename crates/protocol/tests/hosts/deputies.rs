@@ -203,6 +203,74 @@ fn nobody_waits_to_secure_what_no_host_can_take() {
 }
 
 #[test]
+fn a_wait_for_safety_outlasts_an_election() {
+    let mut hosts = Hosts::new(4);
+    hosts.paused.insert(1);
+    hosts.send(0, 1, &[], Vec::new());
+    hosts.all[0].host.secure_mail(worker(0), CallId(1), &[node(1)]);
+    hosts.elect(seconds(4));
+    assert_eq!(hosts.take_result(0), None);
+    hosts.run(seconds(3));
+    assert_eq!(hosts.take_result(0), Some(Ok(Outcome::Nothing)));
+    hosts.kill(0, 2);
+    hosts.paused.remove(&1);
+    hosts.run(seconds(2));
+    assert_eq!(hosts.delivered(1), 1);
+}
+
+#[test]
+fn a_wait_for_safety_outlasts_a_cut_of_its_own_host() {
+    let mut hosts = Hosts::new(4);
+    hosts.cut_off(0);
+    hosts.send(0, 1, &[], Vec::new());
+    assert_eq!(hosts.secure(0, 1, seconds(10)), None);
+    hosts.heal();
+    hosts.run(seconds(1));
+    assert_eq!((hosts.take_result(0), hosts.delivered(1)), (Some(Ok(Outcome::Nothing)), 1));
+}
+
+#[test]
+fn a_wait_for_safety_outlasts_a_third_host_with_no_room() {
+    let mut hosts = with_stores(&[64, 64, 1]);
+    hosts.paused.insert(1);
+    hosts.send(0, 1, &[], vec![0; MIB]);
+    assert_eq!(hosts.secure(0, 1, seconds(10)), None);
+    hosts.paused.clear();
+    hosts.run(seconds(1));
+    assert_eq!(hosts.take_result(0), Some(Ok(Outcome::Nothing)));
+}
+
+#[test]
+fn beyond_a_mesh_one_late_answer_delays_no_deposit() {
+    let mut hosts = Hosts::new(66);
+    hosts.paused.insert(50);
+    hosts.send(10, 50, &[], Vec::new());
+    hosts.run(seconds(2));
+    hosts.paused = [30].into();
+    hosts.run(seconds(2));
+    hosts.send(10, 30, &[], Vec::new());
+    assert_eq!(hosts.secure(10, 30, seconds(2)), Some(Ok(Outcome::Nothing)));
+}
+
+#[test]
+fn mail_is_safe_in_time_though_the_first_deputy_is_slow() {
+    let mut hosts = Hosts::new(5);
+    hosts.paused.insert(1);
+    (0..120).for_each(|_| hosts.send(0, 1, &[], vec![0; 32 << 10]));
+    // It answers a deposit often enough not to be silent.
+    for _ in 0..10 {
+        hosts.stalled.insert((0, 2));
+        hosts.run(STEP * 11);
+        hosts.stalled.clear();
+        hosts.run(STEP);
+    }
+    hosts.kill(0, 4);
+    hosts.paused.remove(&1);
+    hosts.run(seconds(2));
+    assert_eq!(hosts.delivered(1), 120);
+}
+
+#[test]
 fn a_body_is_given_up_for_a_put_only_if_its_host_is_silent_and_a_put_could_succeed() {
     for (count, copies, is_paused) in
         [(3, 2, true), (3, 2, false), (2, 2, true), (3, 1, true), (3, 3, true)]

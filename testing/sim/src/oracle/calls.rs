@@ -269,8 +269,13 @@ impl Oracle {
                     && unheard_of(handle).is_some_and(|it| node.view().has_expelled(it.keepers[0].0))
         };
         match (&call.goal, why) {
-            (Goal::Put { is_body: true, .. }, Reason::Down | Reason::PeerGone)
-            | (Goal::Secure(..), Reason::NoBackup) => self.may_seem_silent(cluster, call.began),
+            (Goal::Put { is_body: true, .. }, Reason::Down | Reason::PeerGone) => {
+                self.may_seem_silent(cluster, call.began)
+            }
+            // A `publish` goes on after this.
+            (Goal::Secure(..), Reason::NoBackup) => {
+                node.view().members.len() <= 2 && self.may_seem_silent(cluster, call.began)
+            }
             (Goal::Put { .. }, Reason::NoBackup) => {
                 let others = node.view().members.keys().filter(|member| **member != worker.node);
                 let backups = others.filter(|member| !self.drained.contains(member));

@@ -170,6 +170,7 @@ impl Worker {
             }
         };
         if let To::Text(text) = to {
+            session.forget_old_holders();
             session.notices().peers.learn(text, holder, doubts);
         }
         Ok(holder.worker)

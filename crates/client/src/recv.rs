@@ -177,7 +177,9 @@ impl Worker {
                 return Err(nonsense("a message"));
             };
             if let Some((name, claim)) = name {
-                session.notices().peers.note_holder(name, sender, Rank::Claimed(claim));
+                let peers = &mut session.notices().peers;
+                peers.forget_old_holders(|id| inbox.aside.weight_of(id) > 0);
+                peers.note_holder(name, sender, Rank::Claimed(claim));
             }
             let taker = wanted.filter(|(_, wanted)| wanted.matches(sender, &tag)).map(|it| it.0);
             if let Some(taker) = taker.filter(|_| !is_wrapped) {
@@ -235,6 +237,13 @@ impl Session {
     /// Sets aside all that has come. Any failure is left for the next receive.
     pub(crate) fn sort_mail(self: &Arc<Self>, inbox: &mut Inbox, longest: u64) {
         inbox.failure = Worker::look_as(self, inbox, None, longest).err();
+    }
+
+    pub(crate) fn forget_old_holders(&self) {
+        if self.notices().peers.has_many_holders() {
+            let inbox = self.inbox();
+            self.notices().peers.forget_old_holders(|id| inbox.aside.weight_of(id) > 0);
+        }
     }
 
     /// Takes the letter's content, if that is at hand. If not, asks the node for it.

@@ -217,6 +217,7 @@ impl Worker {
                 }
                 answer => holder_in(answer?)?,
             };
+            session.forget_old_holders();
             let peers = &mut session.notices().peers;
             peers.note_holder(&name, holder.worker, Rank::AsOf(holder.as_of));
             return Ok(Some((holder.worker, None)));

@@ -262,7 +262,8 @@ impl Worker {
             let mut bytes = mem::take(&mut outbox.spare_body);
             bytes.clear();
             // A staged message must not depend on what other threads send meanwhile.
-            let must_say_name = parcel.is_long() || !outbox.unflushed.has(to);
+            let lease = self.session().shared.lease();
+            let must_say_name = parcel.is_long() || !outbox.unflushed.has_told_name(to, lease);
             let envelope = Envelope {
                 is_wrapped: wrapper.is_some(),
                 layout,
@@ -285,6 +286,9 @@ impl Worker {
             } else {
                 Ok(Offer::MustWrap)
             };
+            if matches!(offer, Ok(Offer::Sent)) {
+                outbox.unflushed.note_sent(to, lease);
+            }
             outbox.spare_body = bytes;
             // The process may have been paused, and expelled, between the last check and the write.
             if outbox.was_cut_off() { self.session().check().and(offer) } else { offer }
@@ -410,12 +414,8 @@ fn offer_encoded(
     handles: Handles,
     stage: Option<&mut Stage>,
 ) -> Result<Offer> {
-    let offer = match stage {
-        Some(stage) => stage.offer(outbox, (to, handles, body.to_vec()))?,
-        None => offer_last(outbox, &Request::Send { to, handles, body, staged_as: None })?,
-    };
-    if matches!(offer, Offer::Sent) {
-        outbox.unflushed.note_sent(to);
+    match stage {
+        Some(stage) => stage.offer(outbox, (to, handles, body.to_vec())),
+        None => offer_last(outbox, &Request::Send { to, handles, body, staged_as: None }),
     }
-    Ok(offer)
 }

@@ -2,7 +2,11 @@
 //!
 //! Invariant: a text is known only for a live peer, and the node will say when either ceases to be so.
 
-use std::{collections::BTreeSet, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::replace,
+    time::Instant,
+};
 
 use moorings_ipc::Holder;
 use moorings_types::WorkerId;
@@ -11,8 +15,11 @@ use smallvec::SmallVec;
 
 use crate::{To, address::parse_id};
 
-/// Beyond this many, one is forgotten for each that is learned.
+/// Beyond this many, those that were heard of longest ago are forgotten, unless they have unread messages.
 const LAST_HOLDERS_REMEMBERED: usize = 64 << 10;
+
+/// More than one, so that the table shrinks again once many unread messages have been read.
+const OLDEST_TRIED_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -23,6 +30,9 @@ pub(crate) struct Peers {
     /// How often a name has come into doubt. An answer about a name is good while this stays the same.
     doubts: u64,
     last_holders: FxHashMap<Box<str>, LastHolder>,
+    /// Their names, by [`LastHolder::turn`].
+    by_turn: BTreeMap<u64, Box<str>>,
+    last_turn: u64,
     /// When a put may next look for a consumer that it does not know.
     pub next_look: Option<Instant>,
     pub throttled: FxHashSet<WorkerId>,
@@ -48,6 +58,8 @@ pub(crate) struct LastHolder {
     rank: Rank,
     /// A `recv` has been told that it is gone. It is kept so that no earlier holder takes its place.
     is_finished: bool,
+    /// The lowest is the next to be forgotten.
+    turn: u64,
 }
 
 /// Where news of a holder stands among the claims of its name. It may come in any order.
@@ -102,19 +114,43 @@ impl Peers {
     }
 
     pub fn note_holder(&mut self, name: &str, id: WorkerId, rank: Rank) {
-        let holder = LastHolder { id, is_vacant: false, rank, is_finished: false };
-        if let Some(last) = self.last_holders.get_mut(name) {
-            if rank.order() >= last.rank.order() {
-                // A `recv` may be waiting for the last holder, for want of a present one.
-                self.doubts += u64::from(last.is_vacant && last.id != id);
-                *last = holder;
-            }
+        self.last_turn += 1;
+        let turn = self.last_turn;
+        let holder = LastHolder { id, is_vacant: false, rank, is_finished: false, turn };
+        let Some(last) = self.last_holders.get_mut(name) else {
+            self.by_turn.insert(turn, name.into());
+            self.last_holders.insert(name.into(), holder);
             return;
+        };
+        let name = self.by_turn.remove(&replace(&mut last.turn, turn));
+        self.by_turn.insert(turn, name.expect("every name has a turn"));
+        if rank.order() >= last.rank.order() {
+            // A `recv` may be waiting for the last holder, for want of a present one.
+            self.doubts += u64::from(last.is_vacant && last.id != id);
+            *last = holder;
         }
-        if self.last_holders.len() >= LAST_HOLDERS_REMEMBERED {
-            self.last_holders.extract_if(|_, _| true).next();
+    }
+
+    pub fn has_many_holders(&self) -> bool {
+        self.last_holders.len() >= LAST_HOLDERS_REMEMBERED
+    }
+
+    /// Call it before noting a holder, whose message may not have been set aside yet.
+    pub fn forget_old_holders(&mut self, has_unread: impl Fn(WorkerId) -> bool) {
+        for _ in 0..OLDEST_TRIED_AT_ONCE {
+            if !self.has_many_holders() {
+                return;
+            }
+            let (_, name) = self.by_turn.pop_first().expect("every name has a turn");
+            let last = self.last_holders.get_mut(&name).expect("every turn has a name");
+            if has_unread(last.id) {
+                self.last_turn += 1;
+                last.turn = self.last_turn;
+                self.by_turn.insert(last.turn, name);
+            } else {
+                self.last_holders.remove(&name);
+            }
         }
-        self.last_holders.insert(name.into(), holder);
     }
 
     pub fn last_holder(&mut self, name: &str) -> Option<&mut LastHolder> {
@@ -137,5 +173,46 @@ impl Peers {
         if self.live.remove(&peer) {
             self.by_text.retain(|_, known| known.id != peer);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moorings_types::NodeId;
+
+    use super::*;
+
+    const LIMIT: u32 = LAST_HOLDERS_REMEMBERED as u32;
+
+    fn hear(peers: &mut Peers, index: u32, has_unread: impl Fn(u32) -> bool) {
+        peers.forget_old_holders(|id| has_unread(id.index));
+        peers.note_holder(
+            &index.to_string(),
+            WorkerId { node: NodeId(1), index },
+            Rank::Claimed(1),
+        );
+    }
+
+    fn knows(peers: &mut Peers, index: u32) -> bool {
+        peers.last_holder(&index.to_string()).is_some()
+    }
+
+    #[test]
+    fn the_name_that_was_heard_longest_ago_is_forgotten_first() {
+        let mut peers = Peers::default();
+        for index in (0..LIMIT / 2).chain([0]).chain(LIMIT / 2..LIMIT + 1000) {
+            hear(&mut peers, index, |_| false);
+        }
+        let forgotten = (0..LIMIT + 1000).filter(|index| !knows(&mut peers, *index));
+        assert!(forgotten.eq(1..=1000));
+    }
+
+    #[test]
+    fn no_name_with_unread_messages_is_forgotten_until_those_are_read() {
+        let mut peers = Peers::default();
+        (0..LIMIT + 1000).for_each(|index| hear(&mut peers, index, |_| true));
+        assert!((0..LIMIT + 1000).all(|index| knows(&mut peers, index)));
+        (LIMIT + 1000..LIMIT + 2000).for_each(|index| hear(&mut peers, index, |_| false));
+        assert_eq!([peers.last_holders.len(), peers.by_turn.len()], [LAST_HOLDERS_REMEMBERED; 2]);
     }
 }

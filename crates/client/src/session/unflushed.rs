@@ -9,6 +9,7 @@ use std::{
     hash::{Hash, Hasher},
     mem,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use moorings_types::{NodeId, WorkerId};
@@ -37,6 +38,8 @@ struct LastSent {
     latest: (Sender, u64),
     /// It may also have the latest sender, with an earlier number.
     earlier: Option<Box<BySender<u64>>>,
+    /// The worker's lease at the last of those messages.
+    lease: Duration,
 }
 
 impl LastSent {
@@ -71,13 +74,22 @@ impl Unflushed {
         self.senders.contains_key(&receiver)
     }
 
-    pub fn note_sent(&mut self, receiver: WorkerId) {
+    /// Whether the receiver has been told this worker's name since the lease was last renewed. It forgets
+    /// names that it has not heard for long.
+    pub fn has_told_name(&self, receiver: WorkerId, lease: Duration) -> bool {
+        self.senders.get(&receiver).is_some_and(|last| last.lease == lease)
+    }
+
+    pub fn note_sent(&mut self, receiver: WorkerId, lease: Duration) {
         self.messages += 1;
         for sender in Sender::current() {
             match self.senders.entry(receiver) {
-                Entry::Occupied(last) => last.into_mut().note(sender, self.messages),
+                Entry::Occupied(mut last) => {
+                    last.get_mut().note(sender, self.messages);
+                    last.get_mut().lease = lease;
+                }
                 Entry::Vacant(none) => {
-                    none.insert(LastSent { latest: (sender, self.messages), earlier: None });
+                    none.insert(LastSent { latest: (sender, self.messages), earlier: None, lease });
                 }
             }
         }

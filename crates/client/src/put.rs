@@ -251,13 +251,16 @@ impl Worker {
     /// Begins the [`Call::Wrap`] of a long body.
     pub(crate) fn wrap(
         &self,
-        to: protocol::NodeId,
+        to: protocol::WorkerId,
         parts: &[&[u8]],
         wait: Wait,
     ) -> Result<Pending<'_>> {
         let (session, len) = (self.session(), total_len(parts));
-        let mut room =
-            self.await_room(session.start(|| Ok(Call::AllocateBody { len, to }))?, len, wait)?;
+        let mut room = self.await_room(
+            session.start(|| Ok(Call::AllocateBody { len, to: to.node }))?,
+            len,
+            wait,
+        )?;
         copy_in(&mut room, parts, wait, None)?;
         session.start(|| Ok(Call::Wrap { pin: room.pin().id(), to }))
     }

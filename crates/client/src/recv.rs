@@ -1,6 +1,6 @@
 //! Receiving messages: taking the oldest that matches, and setting the others aside.
 
-use std::{iter::from_fn, mem::take, ops::Deref, sync::Arc};
+use std::{collections::BTreeSet, iter::from_fn, mem::take, ops::Deref, sync::Arc};
 
 use moorings_ipc::{Call, Delivery, Outcome, Request};
 use moorings_types::WorkerId;
@@ -237,6 +237,14 @@ impl Session {
     /// Sets aside all that has come. Any failure is left for the next receive.
     pub(crate) fn sort_mail(self: &Arc<Self>, inbox: &mut Inbox, longest: u64) {
         inbox.failure = Worker::look_as(self, inbox, None, longest).err();
+    }
+
+    /// For a call that may need the room of this worker's unread bodies. They move to its own memory.
+    pub(crate) fn clear_bodies_from_store(self: &Arc<Self>, inbox: &mut Inbox) {
+        self.sort_mail(inbox, u64::MAX);
+        let places = inbox.to_copy_out.iter().copied().chain(inbox.aside.with_bodies_in_store());
+        inbox.to_copy_out = BTreeSet::from_iter(places).into_iter().collect();
+        self.copy_out(inbox, u64::MAX);
     }
 
     pub(crate) fn forget_old_holders(&self) {

@@ -113,7 +113,13 @@ impl Worker {
             let mut inbox = session.inbox();
             match self.look(&mut inbox, Some(filter))? {
                 Look::Found(message) => return Ok(Step::Ready(Waited::Found(message))),
-                Look::Fetching => *is_imminent = true,
+                Look::Fetching => {
+                    *is_imminent = true;
+                    // Later bodies may have taken the room that this one needs.
+                    if inbox.aside.oldest(filter).is_some_and(|it| inbox.aside.was_put(it)) {
+                        session.clear_bodies_from_store(&mut inbox);
+                    }
+                }
                 Look::Nothing => {
                     *is_imminent = inbox.inlet.has_more();
                     if let Some(sender) = filter.sender {

@@ -184,7 +184,17 @@ impl Worker {
                     continue;
                 }
                 is_wrapping.set(wrapping.is_some());
-                if is_throttled || wrapping.is_some() {
+                // Its receiver may be waiting to send too, and so read nothing until this worker has.
+                if wrapping.as_ref().is_some_and(|it| it.call.is_in_line()) {
+                    session.clear_bodies_from_store(&mut session.inbox());
+                    if wrapping.as_ref().is_some_and(|it| it.call.is_answered()) {
+                        continue;
+                    }
+                    return Ok(Step::Await(session.shared.news_signal()));
+                }
+                // A body that has gone ahead takes its receiver's room, and can't be read without its message.
+                let is_ahead = wrapper.as_ref().is_some_and(|it| it.body.is_body);
+                if is_throttled && !is_ahead || wrapping.is_some() {
                     return Ok(Step::Await(session.shared.notice_signal()));
                 }
                 wait.check_interrupted(WHAT)?;
@@ -192,7 +202,7 @@ impl Worker {
                     Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
                     Offer::MustWrap => {
                         let (packed, carried) = self.pack_for_long_body(parcel)?;
-                        let call = self.wrap(to.node, &[&packed, body], wait)?;
+                        let call = self.wrap(to, &[&packed, body], wait)?;
                         (wrapper, wrapping) = (None, Some(Wrapping { call, to: to.node, carried }));
                     }
                     Offer::Staged => {}

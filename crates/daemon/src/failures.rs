@@ -83,7 +83,7 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "this host's node has not heard of that worker's host; check the id, and that the \
              node reaches the other hosts",
         ),
-        (_, Waiting::Body(_)) => (
+        (_, Waiting::Body { .. }) => (
             Kind::StoreFull,
             "the receiver's host did not take this long message in time, so it was not sent; see \
              what holds that host's memory with `moorings ls`, and try again",

@@ -271,7 +271,7 @@ pub enum Call {
     AllocateBody { len: u64, to: NodeId },
     /// Makes an allocation into a long body, for the workers of the node `to`. Gives `Handle` once that
     /// has the bytes, or `Nothing` if it is silent, and the body should be put instead.
-    Wrap { pin: u64, to: NodeId },
+    Wrap { pin: u64, to: WorkerId },
     /// Saves a lost value again, from this host's spare. Gives a new `Handle`, under a new value id,
     /// or for any other value a duplicate.
     Resave(Handle),
@@ -364,6 +364,8 @@ pub enum Notice {
     /// The call has waited too long for another host, and can't be stopped. Its caller should give up
     /// as if its own time had run out. `Done` still follows.
     Overdue(CallId),
+    /// The call's long body waits for its receiver to read others. `Done` still follows.
+    InLine(CallId),
     /// Send no more to this worker until `Resume`, `Gone` or `Bounced`.
     Throttle(WorkerId),
     Resume(WorkerId),

@@ -191,6 +191,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Aside(n.to_le_bytes().into()),
         Message::Probe,
         Message::Ahead(value(n), n.to_le_bytes()[..].into()),
+        Message::OfferBody { body: handle(n), receiver: small },
+        Message::BodyInLine(value(n), true),
         Message::HasBody(value(n)),
         Message::AnswerNow,
         Message::Opened(Opening { group, view: n, keepers: vec![(NodeId(small), profile)] }.into()),

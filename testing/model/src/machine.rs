@@ -245,7 +245,7 @@ fn work(
             node.send(worker, to, vec![pledge], vec![1])?;
             node.drop_handle(worker, pledge)?;
         }
-        Op::Wrap(host) => node.wrap(worker, call, SIZE, host)?,
+        Op::Wrap(host) => node.wrap(worker, call, SIZE, WorkerId { node: host, index: 0 })?,
         Op::Send(to, outer) => {
             node.send(worker, to, [&outer, nest].concat(), vec![outer.len() as u8])?;
         }

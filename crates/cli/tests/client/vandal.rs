@@ -174,7 +174,7 @@ impl Vandal {
             (0, _) => Call::Resolve(Address::Id(self.worker(random))),
             (1, _) => Call::Resolve(Address::Name("/".repeat(random.usize(..300)))),
             (2 | 3, Some(pin)) => Call::Put { pin, site: String::new(), to: hosts(pin) },
-            (4, Some(pin)) => Call::Wrap { pin, to: self.worker(random).node },
+            (4, Some(pin)) => Call::Wrap { pin, to: self.worker(random) },
             (5, _) if usable => Call::Resave(handle),
             (6, _) if usable => Call::Fetch { handle, slab: None },
             (7, _) if usable => {

@@ -98,6 +98,8 @@ pub(crate) struct Aside {
     index: FxHashMap<Filter, BTreeSet<Place>>,
     weights: FxHashMap<WorkerId, u64>,
     stored_bytes: u64,
+    /// Those whose bodies came ahead of them, and are still in the store.
+    ahead: BTreeSet<Place>,
     arrivals: Place,
 }
 
@@ -124,6 +126,11 @@ impl Aside {
         matches!(self.letters[&place].content, Content::Wrapped { .. })
     }
 
+    /// Whether its body was put, and so may have yet to come to this host.
+    pub fn was_put(&self, place: Place) -> bool {
+        self.is_wrapped(place) && !self.ahead.contains(&place)
+    }
+
     /// The bytes that one sender's letters take, here and in the store.
     pub fn weight_of(&self, sender: WorkerId) -> u64 {
         self.weights.get(&sender).copied().unwrap_or(0)
@@ -132,6 +139,10 @@ impl Aside {
     /// The bytes that everyone's long bodies take in the store.
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
+    }
+
+    pub fn with_bodies_in_store(&self) -> impl Iterator<Item = Place> {
+        self.ahead.iter().copied()
     }
 
     /// For the message that has just left the ring.
@@ -150,6 +161,9 @@ impl Aside {
         letter.filters().for_each(|filter| _ = self.index.entry(filter).or_default().insert(place));
         *self.weights.entry(letter.sender).or_default() += letter.weight();
         self.stored_bytes += letter.stored_bytes();
+        if matches!(letter.content, Content::Wrapped { wrapper, .. } if wrapper.is_body) {
+            self.ahead.insert(place);
+        }
         assert!(self.letters.insert(place, letter).is_none(), "a place has one letter");
     }
 
@@ -169,6 +183,7 @@ impl Aside {
             left => self.weights.insert(letter.sender, left),
         };
         self.stored_bytes -= letter.stored_bytes();
+        self.ahead.remove(&place);
         Some(letter)
     }
 }

@@ -166,6 +166,10 @@ impl Pending<'_> {
         self.id
     }
 
+    pub fn is_in_line(&self) -> bool {
+        self.session.notices().in_line.contains(&self.id)
+    }
+
     pub fn is_answered(&self) -> bool {
         self.session.notices().answers.contains_key(&self.id)
     }

@@ -25,6 +25,8 @@ pub(crate) struct Notices {
     pub answers: FxHashMap<CallId, Result<Outcome>>,
     /// Unanswered calls that their callers should give up on.
     pub overdue: FxHashSet<CallId>,
+    /// Unanswered calls whose long bodies have had to wait for their receivers.
+    pub in_line: FxHashSet<CallId>,
     abandoned: FxHashMap<CallId, Undo>,
     shares: FxHashMap<CallId, Share>,
     /// The tickets whose withdrawal the node has yet to answer.
@@ -50,6 +52,7 @@ impl Notices {
             reader: frame::Reader::default(),
             answers: FxHashMap::default(),
             overdue: FxHashSet::default(),
+            in_line: FxHashSet::default(),
             abandoned: FxHashMap::default(),
             shares: FxHashMap::default(),
             withdrawing: FxHashMap::default(),
@@ -83,6 +86,7 @@ impl Notices {
         match notice {
             Notice::Done(call, answer) => self.note_answer(call, answer, session),
             Notice::Overdue(call) => _ = self.overdue.insert(call),
+            Notice::InLine(call) => _ = self.in_line.insert(call),
             Notice::Throttle(peer) => _ = self.peers.throttled.insert(peer),
             Notice::Resume(peer) => _ = self.peers.throttled.remove(&peer),
             Notice::Gone(peer) => self.note_gone(peer, session),
@@ -106,6 +110,7 @@ impl Notices {
 
     fn note_answer(&mut self, call: CallId, answer: Result<Outcome>, session: &Session) {
         self.overdue.remove(&call);
+        self.in_line.remove(&call);
         self.shares.remove(&call);
         if let Some((to, flush)) = self.confirming.remove(&call) {
             if answer.is_ok() && !self.peers.bounced.contains(&to) {

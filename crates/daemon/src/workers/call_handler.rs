@@ -61,7 +61,7 @@ impl CallHandler<'_> {
             Call::Wrap { pin, to } => {
                 let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
                 node.wrap(worker, id, blob.len(), to)?;
-                Waiting::Body(blob)
+                Waiting::Body { blob, is_told: false }
             }
             Call::Fetch { handle, slab } => {
                 let is_spilled = self.copies.is_only_on_disk(handle.value);
@@ -136,6 +136,16 @@ impl CallHandler<'_> {
         }
         match self.calls.waiting(key) {
             Some(Waiting::Fetch(..)) => self.advance_fetch(key),
+            // Nor does a body's, while it waits for its receiver.
+            Some(Waiting::Body { blob, is_told })
+                if self.host.node().is_some_and(|node| node.is_body_in_line(key.0, key.1)) =>
+            {
+                if !*is_told {
+                    self.workers.notify(key.0, &Notice::InLine(key.1));
+                }
+                let waiting = Waiting::Body { blob: blob.clone(), is_told: true };
+                self.wait(key, waiting);
+            }
             Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
                 self.call_again(key)
             }
@@ -185,7 +195,7 @@ impl CallHandler<'_> {
             Some(Waiting::Fetch(fetch, _)) if fetch.own_part().is_some() => {
                 return self.on_failed(key, Reason::Abandoned);
             }
-            Some(Waiting::Body(_) | Waiting::Fetch(..) | Waiting::Peers(_)) => {
+            Some(Waiting::Body { .. } | Waiting::Fetch(..) | Waiting::Peers(_)) => {
                 if let Some(node) = self.host.node_mut() {
                     node.abandon(worker, id);
                 }
@@ -226,7 +236,7 @@ impl CallHandler<'_> {
     pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {
         let (blob, site) = if let Some((_, Bytes { blob, site })) = self.calls.puts.saving(key) {
             (blob.clone(), site.clone())
-        } else if let Some(Waiting::Body(blob)) = self.calls.waiting(key) {
+        } else if let Some(Waiting::Body { blob, .. }) = self.calls.waiting(key) {
             (blob.clone(), LONG_BODY_SITE.into())
         } else {
             return;
@@ -298,7 +308,7 @@ impl CallHandler<'_> {
         let view = self.view_revision();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {
-            (Reason::Down, Waiting::Body(_)) => return self.answer(key, Ok(Outcome::Nothing)),
+            (Reason::Down, Waiting::Body { .. }) => return self.answer(key, Ok(Outcome::Nothing)),
             (Reason::Behind, Waiting::Peers(call)) => {
                 call.take().map(|call| Waiting::View { after: view, call })
             }

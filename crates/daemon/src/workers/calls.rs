@@ -78,7 +78,11 @@ pub enum Waiting {
         call: Call,
     },
     /// For the receiver's host to pull this long body.
-    Body(Arc<Blob>),
+    Body {
+        blob: Arc<Blob>,
+        /// Whether its worker has had a [`Notice::InLine`](moorings_ipc::Notice::InLine).
+        is_told: bool,
+    },
     /// For its worker's messages to be safe.
     Mail,
     Fetch(Fetch, Bringing),
@@ -205,7 +209,7 @@ impl Calls {
                 began + LOG_WAIT
             }
             Waiting::Backup { .. } => began + BACKUP_WAIT,
-            Waiting::Fetch(..) | Waiting::Body(_) => self.progress.deadline_for_bytes(began),
+            Waiting::Fetch(..) | Waiting::Body { .. } => self.progress.deadline_for_bytes(began),
             Waiting::Peers(Some(_)) | Waiting::View { .. } | Waiting::Change { .. } => {
                 self.progress.deadline_for_keepers(began)
             }

@@ -204,7 +204,7 @@ impl Host {
             Some(Message::Relay(relay)) => !relay.parcels().is_empty(),
             _ => false,
         };
-        let is_body = matches!(&message, Some(Message::Expect(handle)) if handle.is_body);
+        let is_body = matches!(&message, Some(Message::OfferBody { .. }));
         let link = self.links.get_or_default(to);
         let mut must_hail = false;
         if let (Some(Message::Parcel(parcel)), Some(node)) = (&message, &self.node)

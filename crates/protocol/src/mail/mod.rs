@@ -7,6 +7,7 @@
 //! as soon as that is so.
 
 pub(crate) mod deputy;
+pub(crate) mod grants;
 mod held_back;
 pub(crate) mod pledges;
 

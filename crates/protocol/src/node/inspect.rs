@@ -172,6 +172,7 @@ impl Node {
         self.mail.len()
             + self.deputy.deposits.len()
             + self.wraps.len()
+            + self.grants.len()
             + self.pledges.len()
             + self.holdings.len()
             + self.copies.len()

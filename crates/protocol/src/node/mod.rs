@@ -36,6 +36,7 @@ use crate::{
     leaving::handover::Handover,
     listing::holder::{HoldKind, Holdings},
     listing::tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
+    mail::grants::{self, Grants},
     mail::{Mail, deputy::Deputy, pledges::Pledges},
     placement::barrier::Gathering,
     placement::companions::Companions,
@@ -50,7 +51,8 @@ pub struct Node {
     deputy: Deputy,
     pledges: Pledges,
     /// The long bodies that their hosts have yet to pull.
-    wraps: BTreeMap<CallKey, (Handle, NodeId)>,
+    wraps: BTreeMap<CallKey, bodies::Wrap>,
+    grants: Grants,
     holdings: Holdings,
     gathering: Gathering,
     copies: Copies,
@@ -85,6 +87,7 @@ impl Node {
             deputy: Deputy::default(),
             pledges: Pledges::default(),
             wraps: BTreeMap::new(),
+            grants: Grants::default(),
             holdings: Holdings::default(),
             gathering: Gathering::default(),
             copies,
@@ -156,6 +159,7 @@ impl Node {
         self.close_mail_of_the_expelled();
         self.forget_receivers(|to| view.has_expelled(to.node));
         self.end_wraps(Err(Reason::PeerGone), |_, _, host| view.has_expelled(host));
+        self.grants.withdraw(|offer| view.has_expelled(offer.from));
         let cx = &mut self.cx;
         self.keeper.install(cx);
         self.puts.install(cx);
@@ -457,7 +461,14 @@ impl Node {
             // A former owner may still have it, and a keeper must not bring back what is lost.
             Message::Expect(handle) if self.keeper.is_unreadable(handle.value) => {}
             Message::Expect(handle) => self.copies.expect(cx, handle, from),
-            Message::Unexpect(value) => self.unexpect(value),
+            Message::Unexpect(value) => {
+                self.grants.withdraw(|offer| offer.body.value == value);
+                self.unexpect(value)
+            }
+            Message::OfferBody { body, receiver } => {
+                self.on_body_offered(grants::Offer { body, from, receiver })
+            }
+            Message::BodyInLine(value, is_in_line) => self.on_body_in_line(value, is_in_line),
             Message::HasBody(value) => self.on_body_pulled(value),
             Message::Lost(value) => self.copies.on_lost(cx, value),
             Message::ShutOff(is_shut_off) => self.note_shut_off(from, is_shut_off),
@@ -585,7 +596,7 @@ impl Node {
             Signal::Release(handles, holder, kind) => {
                 handles.into_iter().for_each(|handle| self.release(handle, holder, kind));
             }
-            Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
+            Signal::Review(value) => self.review_copy(value),
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
             Signal::StartOver(value) => self.copies.start_over(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
@@ -617,7 +628,12 @@ impl Node {
 
     fn unexpect(&mut self, value: ValueId) {
         self.copies.unexpect(value);
+        self.review_copy(value);
+    }
+
+    fn review_copy(&mut self, value: ValueId) {
         self.copies.review(&mut self.cx, value, || self.holdings.is_held(value));
+        self.review_grant(value);
     }
 
     /// A listed handle is a hold on the value, and a long body one on this host's copy.

@@ -21,7 +21,7 @@ impl Node {
 
     /// The put that this value is an attempt of, or the wrap of this long body.
     pub(crate) fn call_that_makes(&self, value: ValueId) -> Option<CallKey> {
-        let wrap = || self.wraps.iter().find(|(_, (body, _))| body.value == value).map(|it| *it.0);
+        let wrap = || self.wraps.iter().find(|(_, it)| it.body.value == value).map(|it| *it.0);
         let (index, call) = self.puts.put_of(value).or_else(wrap)?;
         Some((self.cx.worker(index), call))
     }

@@ -73,9 +73,8 @@ pub(crate) type Place = (u64, u64);
 /// Whether it is acknowledged at once, so that its sender soon knows a peer to be silent.
 fn is_urgent(message: &Message) -> bool {
     match message {
-        Message::Expect(handle) => handle.is_body,
         Message::Relay(relay) => matches!(**relay, Relay::Deposit(_)),
-        other => matches!(other, Message::AnswerNow),
+        other => matches!(other, Message::AnswerNow | Message::OfferBody { .. }),
     }
 }
 

@@ -98,10 +98,17 @@ pub enum Message {
     Progress(Box<crate::calls::progress::Word>),
     Free(ValueId),
     /// To a host that a put was aimed at, and that does not keep it: a worker there will want this.
-    /// A long body is acknowledged at once, never evicted, and answered by `HasBody`.
     Expect(Handle),
     /// The sender no longer has a value that it said to expect.
     Unexpect(ValueId),
+    /// The same as `Expect` for a long body, once there is room for it. It is acknowledged at once, never
+    /// evicted, and answered by `HasBody`.
+    OfferBody {
+        body: Handle,
+        receiver: u32,
+    },
+    /// That body now waits for its receiver to read others, or no longer does.
+    BodyInLine(ValueId, bool),
     HasBody(ValueId),
 
     /// Owner to follower: I can't read my copy. Answered only by `MissingToo`.

@@ -278,7 +278,7 @@ fn a_body_is_given_up_for_a_put_only_if_its_host_is_silent_and_a_put_could_succe
         let mut hosts = Hosts::with(count, &Settings { copies, ..Settings::default() });
         hosts.are_pulls_held = true;
         hosts.paused.extend(is_paused.then_some(1));
-        hosts.all[0].node_mut().wrap(worker(0), CallId(0), 100_000, node(1)).unwrap();
+        hosts.all[0].node_mut().wrap(worker(0), CallId(0), 100_000, worker(1)).unwrap();
         hosts.run(seconds(1));
         if (count, copies, is_paused) == (3, 2, true) {
             assert_eq!(hosts.take_result(0), Some(Err(Reason::Down)));

@@ -195,10 +195,10 @@ impl Trial {
             }
             Action::Wrap => {
                 let (bytes, size) = self.new_bytes();
-                let host = self.any_receiver(actor).map_or(id.node, |(to, _)| to.node);
-                let host = if self.oracle.is_lost(host) { id.node } else { host };
+                let to = self.any_receiver(actor).map_or(id, |(to, _)| to);
+                let to = if self.oracle.is_lost(to.node) { id } else { to };
                 let call = self.begin_put(actor, bytes, size, true, Vec::new());
-                self.call(actor, |node| node.wrap(id, call, size, host))
+                self.call(actor, |node| node.wrap(id, call, size, to))
             }
             Action::Fetch => self.fetch(actor, handle),
             Action::Flush => {

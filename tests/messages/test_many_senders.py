@@ -1,0 +1,116 @@
+"""Long messages wait on their senders' hosts while unread ones take half of the receiver's store."""
+
+from concurrent.futures import FIRST_COMPLETED, wait
+
+import pytest
+
+import moorings
+from support import MB, await_empty, eventually
+from support.faults import paused
+from support.open_bugs import begin
+
+
+def body(number, size=4 * MB):
+    return bytes([number]) * size
+
+
+def with_a_small_host(start, count=2):
+    cluster = start(count, memory="256MiB")
+    return list(cluster.nodes), cluster.add_node(memory="32MiB")
+
+
+def crowd(senders, receiver):
+    """Each sends 4 MiB. Gives the sends, once half of a store of 32 MiB has gone."""
+    sends = [begin(sender.send, receiver.id, body(n)) for n, sender in enumerate(senders)]
+    eventually(lambda: sum(send.done() for send in sends) >= 4, 60)
+    return sends
+
+
+def test_a_busy_receiver_can_still_put_and_its_senders_wait(start, connect):
+    others, small = with_a_small_host(start)
+    root = connect(small)
+    sends = crowd([connect(others[n % 2]) for n in range(16)], root)
+    waiting = [send for send in sends if not send.done()]
+    assert len(waiting) == 12 and not wait(waiting, 1, FIRST_COMPLETED).done
+    root.put(bytes(8 * MB), timeout=30).drop()
+    assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(16)]
+    assert [send.result(30) for send in sends] == [None] * 16
+    await_empty(root)
+
+
+@pytest.mark.slow
+def test_a_sender_waits_for_its_receiver_beyond_the_limit_on_a_wait_for_room(start, connect):
+    cluster = start(1, memory="256MiB", expel_after=8)
+    root = connect(cluster.add_node(memory="32MiB"))
+    sends = crowd([connect(cluster.nodes[0]) for _ in range(5)], root)
+    assert len(wait(sends, timeout=8 + 15 + 2).not_done) == 1
+    assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(5)]
+
+
+def test_a_send_that_times_out_in_line_sends_nothing(start, connect):
+    others, small = with_a_small_host(start)
+    root, late = connect(small), connect(others[0])
+    sends = crowd([connect(others[0]) for _ in range(4)], root)
+    with pytest.raises(moorings.Timeout):
+        late.send(root.id, body(9), timeout=0.5)
+    assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(4)]
+    late.send(root.id, "next")
+    assert root.recv(timeout=30).body == "next"
+    await_empty(root)
+
+
+def test_a_busy_receiver_holds_up_no_neighbour(start, connect):
+    others, small = with_a_small_host(start)
+    busy, neighbour, sender = connect(small), connect(small), connect(others[0])
+    crowd([connect(others[1]) for _ in range(8)], busy)
+    for number in range(3):
+        sender.send(neighbour.id, body(number), timeout=30)
+        assert neighbour.recv(timeout=30).body == body(number)
+
+
+def test_a_receiver_may_ask_first_for_the_sender_that_is_last_in_line(start, connect):
+    others, small = with_a_small_host(start)
+    root, senders = connect(small), [connect(others[n % 2]) for n in range(12)]
+
+    def send_four(sender, number):
+        for _ in range(4):
+            sender.send(root.id, body(number, 6 * MB))
+
+    sends = [begin(send_four, sender, number) for number, sender in enumerate(senders)]
+    for number, sender in reversed(list(enumerate(senders))):
+        for _ in range(4):
+            assert root.recv(sender=sender.id, timeout=60).body == body(number, 6 * MB)
+    assert [send.result(30) for send in sends] == [None] * 12
+
+
+@pytest.mark.parametrize(
+    ("hosts", "steps", "size"),
+    [(4, [1, -1], 16 * MB), (7, range(1, 7), 7 * MB)],
+    ids=["ring", "all to all"],
+)
+def test_ranks_may_send_over_half_a_store_before_they_receive(start, connect, hosts, steps, size):
+    ranks = [connect(node) for node in start(hosts, memory="56MiB").nodes]
+
+    def exchange(rank):
+        for step in steps:
+            ranks[rank].send(ranks[(rank + step) % hosts].id, body(rank, size), timeout=60)
+        for sender in [(rank - step) % hosts for step in steps]:
+            assert ranks[rank].recv(sender=ranks[sender].id, timeout=60).body == body(sender, size)
+
+    for exchanging in [begin(exchange, rank) for rank in range(hosts)]:
+        exchanging.result(120)
+
+
+@pytest.mark.parametrize("ballast", [0, 24 * MB], ids=["empty", "nearly full"])
+def test_later_bodies_do_not_keep_out_one_that_recv_must_fetch(start, connect, ballast):
+    others, small = with_a_small_host(start, 3)
+    root, early = connect(small), connect(others[0])
+    _held = root.put(bytes(ballast))
+    early.send(root.id, None)
+    root.recv(timeout=30)
+    with paused(small.pid):
+        early.send(root.id, body(99), timeout=30)
+    early.flush(timeout=30)
+    sends = crowd([connect(others[n % 3]) for n in range(16)], root)
+    assert root.recv(timeout=40).body == body(99)
+    assert sorted(root.recv(timeout=40).body for _ in sends) == [body(n) for n in range(16)]

@@ -190,7 +190,8 @@ def test_a_cut_off_host_hears_of_a_take_over_and_is_heard_out_when_it_returns(tm
     shell("ip link set v1 down")
     for body in "short", bytes(30_000):
         doomed.send(a.id, body)
-    doomed.close()
+    with pytest.raises(moorings.Timeout, match="not known to have reached another host"):
+        doomed.close()
     with takes(at_most=5):
         new = moorings.connect("/run/2.sock", name="member", replace=True)
     time.sleep(1)

@@ -106,7 +106,7 @@ impl Host {
         self.safekeeping.given.retain(|peer, _| self.links.contains_key(peer));
         let mut has_mail = false;
         for (peer, handled) in Vec::from_iter(self.links.iter().filter_map(|(peer, link)| {
-            let has_any = link.unhandled.room() > 0 || link.is_overdue;
+            let has_any = link.unhandled.room() > 0 || link.is_overdue || link.pace.is_limited();
             (has_any || self.safekeeping.given.contains_key(peer))
                 .then(|| (*peer, link.unhandled.handled()))
         })) {

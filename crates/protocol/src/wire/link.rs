@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{
     Flaw, Message, Relay, Settings,
-    wire::{self, Frame, pinned::Pinned, unhandled::Unhandled},
+    wire::{self, Frame, pace::Pace, pinned::Pinned, unhandled::Unhandled},
 };
 
 /// Above this many unacknowledged bytes, or bytes of unsafe mail, workers that send on the link are throttled.
@@ -18,6 +18,10 @@ const BACKLOG_LIMIT: usize = 4 << 20;
 
 /// The links to peers that don't answer share this much more. It has to last until a dead one is expelled.
 const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
+
+/// The same two for all the memory that a link's mail takes, which is many times its frames if it is mostly handles.
+const MEMORY_LIMIT: u64 = 32 << 20;
+const EXTRA_MEMORY_FOR_THE_UNHEARD: u64 = 224 << 20;
 
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
@@ -54,6 +58,8 @@ pub(crate) struct Link {
     pub incoming: VecDeque<(u64, Message)>,
     /// What is left of this link's share of [`EXTRA_FOR_THE_UNHEARD`].
     extra_backlog: usize,
+    /// Its share of [`EXTRA_MEMORY_FOR_THE_UNHEARD`], until its mail has drained.
+    extra_memory: u64,
     /// The last message that the peer is to acknowledge at once, and how long it has acknowledged nothing since.
     asked: Option<(u64, Duration)>,
     /// This node has received such a message.
@@ -63,6 +69,7 @@ pub(crate) struct Link {
     last_parcel: Place,
     /// The latest view that the peer is known to have.
     peers_view: u64,
+    pub pace: Pace,
     pub pinned: Pinned,
     pub unhandled: Unhandled,
 }
@@ -190,6 +197,8 @@ impl Link {
     pub fn is_full(&self) -> bool {
         self.pinned.is_too_much()
             || self.is_overdue
+            || self.pace.is_exceeded_by(self.unhandled.unsafe_bytes())
+            || self.unhandled.memory_bytes() > MEMORY_LIMIT + self.extra_memory
             || self.unhandled.unsafe_bytes() > BACKLOG_LIMIT as u64
             || self.backlog() > BACKLOG_LIMIT + self.extra_backlog
     }
@@ -203,11 +212,13 @@ impl Link {
     pub fn grow_older(&mut self, step: Duration) {
         self.asked.iter_mut().for_each(|(_, waited)| *waited += step);
         self.unhandled.grow_older(step);
+        self.pace.look(&self.unhandled, step);
     }
 
     /// The peer is one of `unheard` that don't answer.
     pub fn allow_for_silence(&mut self, unheard: usize) {
         self.extra_backlog = EXTRA_FOR_THE_UNHEARD / unheard;
+        self.extra_memory = EXTRA_MEMORY_FOR_THE_UNHEARD / unheard as u64;
     }
 
     fn forget_acknowledged(&mut self) {
@@ -226,6 +237,7 @@ impl Link {
             self.outgoing.drain(..self.forgotten);
             self.written -= self.forgotten;
             self.forgotten = 0;
+            self.extra_memory = if self.extra_backlog > 0 { self.extra_memory } else { 0 };
             self.outgoing.shrink_to((4 * self.outgoing.len()).max(2 << 10));
             self.frames.shrink_to((4 * self.frames.len()).max(32));
         }

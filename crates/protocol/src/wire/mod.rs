@@ -5,6 +5,7 @@
 
 pub(crate) mod link;
 pub(crate) mod message;
+mod pace;
 mod pinned;
 mod unhandled;
 

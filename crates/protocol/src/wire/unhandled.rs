@@ -5,7 +5,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use super::link::Place;
-use crate::Parcel;
+use crate::{Handle, Holder, Parcel};
+
+const HANDOFF_BYTES: u64 = size_of::<(u64, Handle, Holder)>() as u64;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Unhandled {
@@ -23,13 +25,15 @@ pub(crate) struct Unhandled {
 struct Total {
     count: u64,
     frame_bytes: u64,
+    handles: u64,
 }
 
 impl Total {
     /// About what the mail since then takes in a deputy's memory.
     fn room_since(self, earlier: Total) -> u64 {
         let overhead = (self.count - earlier.count) * size_of::<Kept>() as u64;
-        self.frame_bytes - earlier.frame_bytes + overhead
+        let handles = (self.handles - earlier.handles) * size_of::<Handle>() as u64;
+        self.frame_bytes - earlier.frame_bytes + overhead + handles
     }
 }
 
@@ -48,6 +52,7 @@ impl Unhandled {
             self.moved_at = self.clock;
         }
         self.sent.count += 1;
+        self.sent.handles += parcel.handles.len() as u64;
         self.sent.frame_bytes += frame_bytes as u64;
         self.kept.push_back(Kept { total: self.sent, place, since: self.clock, parcel });
     }
@@ -94,6 +99,16 @@ impl Unhandled {
 
     pub fn room(&self) -> u64 {
         self.sent.room_since(self.handled)
+    }
+
+    /// About what it takes here: each parcel, its frame, and the record of each handoff.
+    pub fn memory_bytes(&self) -> u64 {
+        let handoffs = (self.sent.handles - self.handled.handles) * HANDOFF_BYTES;
+        self.room() + self.sent.frame_bytes - self.handled.frame_bytes + handoffs
+    }
+
+    pub fn handled_bytes(&self) -> u64 {
+        self.handled.frame_bytes
     }
 
     /// Of the mail after this number. Zero if there is none.

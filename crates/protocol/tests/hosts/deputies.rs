@@ -18,7 +18,7 @@ fn with_stores(mib: &[u64]) -> Hosts {
 }
 
 impl Hosts {
-    fn is_throttled(&self, index: usize) -> bool {
+    pub(super) fn is_throttled(&self, index: usize) -> bool {
         self.count(index, |event| matches!(event, Event::Throttle { .. }))
             > self.count(index, |event| matches!(event, Event::Resume { .. }))
     }

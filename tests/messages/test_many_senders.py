@@ -1,11 +1,11 @@
 """Long messages wait on their senders' hosts while unread ones take half of the receiver's store."""
 
-from concurrent.futures import FIRST_COMPLETED, wait
+from concurrent.futures import FIRST_COMPLETED, FIRST_EXCEPTION, wait
 
 import pytest
 
 import moorings
-from support import MB, await_empty, eventually
+from support import MB, WrongAnswer, await_empty, demand, eventually
 from support.faults import paused
 from support.open_bugs import begin
 
@@ -114,3 +114,12 @@ def test_later_bodies_do_not_keep_out_one_that_recv_must_fetch(start, connect, b
     sends = crowd([connect(others[n % 3]) for n in range(16)], root)
     assert root.recv(timeout=40).body == body(99)
     assert sorted(root.recv(timeout=40).body for _ in sends) == [body(n) for n in range(16)]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="bug 6381", strict=True, raises=WrongAnswer)
+def test_senders_wait_though_their_bodies_are_more_than_their_own_store(start, connect):
+    (node,) = start(1, memory="32MiB", copies=1).nodes
+    sends = crowd([connect(node) for _ in range(24)], connect(node))
+    ended = wait(sends, timeout=40, return_when=FIRST_EXCEPTION).done
+    demand(not any(isinstance(it.exception(), moorings.StoreFull) for it in ended), "StoreFull")

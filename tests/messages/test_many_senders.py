@@ -1,4 +1,4 @@
-"""Long messages wait on their senders' hosts while unread ones take half of the receiver's store."""
+"""Long messages wait for a receiver while unread ones take half of its store."""
 
 from concurrent.futures import FIRST_COMPLETED, FIRST_EXCEPTION, wait
 

@@ -1,4 +1,4 @@
-"""A wait for a worker's messages to be safe succeeds only once they are, or says that it gave up."""
+"""A wait for messages to be safe succeeds only once they are, or says that it gave up."""
 
 import asyncio
 import subprocess

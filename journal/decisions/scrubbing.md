@@ -32,5 +32,5 @@ Bugs [3010](../bugs/3010-damaged-backups-go-unseen.md) and [3222](../bugs/3222-a
 
 ## What is left
 
-A round takes 16 s for each gigabyte, so silent damage to a few blocks of a large disk stays hidden for longer than the 10 s that two deaths need between them. No rate closes that: a disk can't be read whole in 10 s.
+Until [a first find](../bugs/6176-a-damaged-spill-still-counts.md), a round takes 16 s for each gigabyte, so silent damage to a few blocks of a large disk stays hidden for longer than the 10 s that two deaths need between them. No rate closes that: a disk can't be read whole in 10 s.
 The simulator has no copies in doubt.

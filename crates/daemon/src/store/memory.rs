@@ -142,7 +142,12 @@ fn groups_of(root: &Path, process: &str) -> Vec<Group> {
         for level in Path::new(own.unwrap_or("")).ancestors() {
             let folder = root.join("sys/fs/cgroup").join(version.controller).join(level);
             let limit = version.limits.iter().filter_map(|name| number(&folder.join(name)));
-            groups.extend(limit.min().map(|limit| Group { folder, version, limit }));
+            let own = limit.min();
+            // Version 1 says here what the groups above allow, even those that are out of sight.
+            let statistics = (level == Path::new("")).then(|| read(&folder.join("memory.stat")));
+            let inherited = statistics.and_then(|it| field(&it, "hierarchical_memory_limit"));
+            let limit = own.into_iter().chain(inherited).min();
+            groups.extend(limit.map(|limit| Group { folder, version, limit }));
         }
     }
     groups
@@ -242,6 +247,15 @@ mod tests {
         assert_eq!(default_gib(), 5);
         machine.write("sys/fs/cgroup/memory.max", 8 * GIB);
         assert_eq!(default_gib(), 4);
+    }
+
+    #[test]
+    fn a_limit_that_a_container_inherits_counts() {
+        let machine = Machine::of_100_gib("4:memory:/job/container");
+        machine.write("sys/fs/cgroup/memory/memory.limit_in_bytes", i64::MAX);
+        let text = format!("cache 0\nhierarchical_memory_limit {}", 8 * GIB);
+        machine.write("sys/fs/cgroup/memory/memory.stat", text);
+        assert_eq!(machine.limits().default_bytes(u64::MAX, NonZeroU64::MIN), 4 * GIB);
     }
 
     #[test]

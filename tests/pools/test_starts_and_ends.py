@@ -17,7 +17,7 @@ import pytest
 
 import moorings
 from moorings._pools import _unread
-from support import SETTLE_SECONDS, WrongAnswer, await_empty, demand, eventually
+from support import SETTLE_SECONDS, WrongAnswer, await_empty, demand, eventually, other_python
 from support.open_bugs import demand_empty, demand_soon, run_apart
 
 SOURCE = """
@@ -109,6 +109,31 @@ def test_it_is_held_after_a_drop_or_a_close_and_until_the_pool_ends(a, tmp_path,
                 time.sleep(0.1)
     """
     assert run_program(tmp_path, python, main, a.address, kind)[0] == 0
+
+
+def test_it_is_held_after_a_shutdown_that_does_not_wait(a, tmp_path):
+    """Only newer Pythons start children after that."""
+    main = """
+        with moorings.connect(sys.argv[1]).put(np.arange(50_000)) as handle:
+            pool = make("executor", handle)
+            futures = [pool.submit(sound, place) for place in range(4)]
+        pool.shutdown(wait=False)
+        assert [future.result(50) for future in futures] == [0, 1, 2, 3]
+    """
+    assert run_program(tmp_path, other_python(), main, a.address)[0] == 0
+
+
+def test_an_executor_that_is_collected_ends_its_futures_though_they_have_handles(a, tmp_path):
+    """Newer Pythons break it when it can't replace a child, and say why in another argument."""
+    main = """
+        worker = moorings.connect(sys.argv[1])
+        pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1)
+        futures = [pool.submit(np.asarray, worker.put(np.arange(50_000))) for _ in range(4)]
+        del pool
+        for future in futures:
+            future.exception(50)
+    """
+    assert run_program(tmp_path, other_python(), main, a.address)[0] == 0
 
 
 def test_a_pool_goes_on_once_its_initializers_argument_is_void(start, tmp_path):

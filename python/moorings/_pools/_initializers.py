@@ -67,4 +67,10 @@ def _may_start(pool: Any) -> bool:
         # One that has all its children replaces none that dies.
         is_full = len(pool._processes or ()) >= pool._max_workers
         thread = pool._executor_manager_thread if pool._max_tasks_per_child or not is_full else None
+        if pool._max_tasks_per_child and not thread:  # `shutdown` forgets one that still runs.
+            thread = next((it for it in threading.enumerate() if _executor_of(it) is pool), None)
     return thread is not None and thread.is_alive()
+
+
+def _executor_of(thread: threading.Thread) -> Any:
+    return (reference := vars(thread).get("executor_reference")) and reference()

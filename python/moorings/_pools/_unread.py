@@ -117,9 +117,9 @@ class Unread:
         terminate(jobs, tasks, results, *rest)
         self._end(results)
 
-    def terminate_broken(self, cause: Any) -> None:
+    def terminate_broken(self, *cause: Any, **details: Any) -> None:
         manager: Any = threading.current_thread()
-        type(manager).terminate_broken(manager, cause)
+        type(manager).terminate_broken(manager, *cause, **details)
         self._end(manager.result_queue)
 
     def _end(self, results: Any) -> None:

@@ -30,7 +30,7 @@ from support import (
     takes,
 )
 from support.faults import keepers, paused
-from support.network import Attacker, Hosts, isolated
+from support.network import Attacker, Hosts, isolated, shell
 from support.open_bugs import begin, must_not_raise
 from support.toolchain import PROGRAMS
 
@@ -198,6 +198,35 @@ def test_a_distant_reader_is_not_outrun_for_ever(tmp_path):
             stopping.set()
         publishing.result()
     await_stats(publisher, values=3)
+
+
+@pytest.mark.slow
+@isolated
+def test_a_lookup_ends_though_its_object_takes_longer_to_read_than_an_edition_lasts(tmp_path):
+    """A replaced edition stays for 4 s at most, and this one takes 8 s to cross the link."""
+    (publisher, reader), stopping = (
+        Hosts(tmp_path, None, ["--copies=1"], count=2).workers,
+        threading.Event(),
+    )
+    shell("tc qdisc replace dev v1 root tbf rate 4mbit burst 128kb latency 30ms")
+
+    def publish():
+        with publisher.put(noise(100_000, 1)) as state:
+            publisher.publish("plot", {"picture": bytes(4 * MB), "state": state})
+
+    def keep_publishing():
+        while not stopping.wait(0.5):
+            publish()
+
+    publish()
+    with ThreadPoolExecutor() as pool:
+        publishing = pool.submit(keep_publishing)
+        try:
+            found = pool.submit(reader.lookup, "plot").result(90)
+        finally:
+            stopping.set()
+        publishing.result()
+    assert np.array_equal(found["state"].fetch(), noise(100_000, 1))
 
 
 def test_a_publish_that_timed_out_never_lands_on_top_of_the_next(a, b):

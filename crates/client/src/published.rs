@@ -5,6 +5,7 @@
 
 use std::{
     collections::VecDeque,
+    mem::take,
     time::{Duration, Instant},
 };
 
@@ -80,7 +81,7 @@ impl HeldObject {
 
     /// The payload and the handles.
     pub fn open(mut self, mut rest: Vec<u8>) -> Result<(Vec<u8>, Vec<Handle>)> {
-        let held = std::mem::take(&mut self.contents.handles);
+        let held = take(&mut self.contents.handles);
         let (handles, payload) = unpack(&self.worker, &held, &rest, self.contents.layout)?;
         rest.drain(..rest.len() - payload.len());
         Ok((rest, handles))
@@ -283,14 +284,12 @@ impl Worker {
         edition: Edition,
         wait: Wait,
     ) -> Result<(Body, Vec<Handle>)> {
-        let (_, body) = edition;
-        self.admit(&[], wait)?;
-        self.hold(name, edition.0, &[body], wait)?;
-        let buffer = Handle::adopt(self, body, &Label::default()).fetch(wait)?.buffer;
-        let (Contents { handles: held, layout }, labels) =
-            postcard::take_from_bytes(&buffer).map_err(|_| nonsense("a published object"))?;
-        self.hold(name, edition.0, &held, wait)?;
-        let (handles, payload) = unpack(self, &held, labels, layout)?;
+        // All is held before the bulk of the body moves, which may take longer than the edition lasts.
+        let mut object =
+            self.hold_object(name, &(Object::Value(edition.1), Some(edition.0)), wait)?;
+        let buffer = object.body.as_ref().expect("it is a value").fetch(wait)?.buffer;
+        let (held, labels) = (take(&mut object.contents.handles), &buffer[object.contents_len..]);
+        let (handles, payload) = unpack(self, &held, labels, object.contents.layout)?;
         let start = buffer.len() - payload.len();
         Ok((Body::pinned(buffer, start), handles))
     }

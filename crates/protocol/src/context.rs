@@ -87,6 +87,9 @@ pub(crate) struct Context {
     shut_off: BTreeSet<NodeId>,
     /// Of those that have said that theirs is not light.
     loads: BTreeMap<NodeId, Load>,
+    /// Whether a backup could be in another rack, and whether the log says that none of those answers.
+    has_other_racks: bool,
+    are_other_racks_away: bool,
     is_drained: bool,
     is_stopping: bool,
 }
@@ -138,6 +141,15 @@ impl Context {
 
     pub fn is_crowded(&self, member: NodeId) -> bool {
         self.loads.get(&member) == Some(&Load::Crowded)
+    }
+
+    /// Whether a put must have a copy outside this node's [rack](crate::placement::racks).
+    pub fn needs_another_rack(&self) -> bool {
+        self.has_other_racks && !self.are_other_racks_away && !self.has(Flaw::StayInRack)
+    }
+
+    pub fn are_other_racks_away(&self) -> bool {
+        self.are_other_racks_away
     }
 
     /// Whether this node's drain has finished, even if it has since heard of a group that names it.
@@ -221,6 +233,8 @@ impl Context {
             slow,
             shut_off,
             loads: BTreeMap::new(),
+            has_other_racks: false,
+            are_other_racks_away: false,
             is_drained: false,
             is_stopping: false,
         }
@@ -243,6 +257,10 @@ impl Context {
         _ = if is_shut_off { self.shut_off.insert(member) } else { self.shut_off.remove(&member) };
     }
 
+    pub fn set_other_racks_away(&mut self, are_away: bool) {
+        self.are_other_racks_away = are_away;
+    }
+
     pub fn set_load(&mut self, member: NodeId, load: Load) {
         _ = if load == Load::Light {
             self.loads.remove(&member)
@@ -258,6 +276,7 @@ impl Context {
         self.loads.retain(|member, _| view.members.contains_key(member));
         self.unrecorded.install(&view);
         let view = view.with_unrecorded(self.unrecorded.openings());
+        self.has_other_racks = view.copies > 1 && view.staying_elsewhere(self.me).next().is_some();
         self.is_drained =
             !view.is_staying(self.me) && (self.is_drained || !view.can_undrain(self.me));
         std::mem::replace(&mut self.view, view)

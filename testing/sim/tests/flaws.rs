@@ -37,6 +37,7 @@ caught! {
     no_barrier: NoBarrier breaks NotFreedEarly;
     free_while_rebuilding: FreeWhileRebuilding breaks NotFreedEarly;
     saved_without_backup: SavedWithoutBackup breaks Saved;
+    stay_in_rack: StayInRack breaks Saved;
     send_before_saved: SendBeforeSaved breaks Saved with fused;
     ask_before_listed: AskBeforeListed breaks NotFreedEarly;
     wipe_when_expelled: WipeWhenExpelled breaks NotFreedEarly;

@@ -243,6 +243,7 @@ impl Host {
         match self.membership.review(table, &self.reach) {
             Finding::Member(me) => {
                 self.install(me, &view);
+                self.review_racks();
                 self.note_lease(until);
                 if has_suspects || self.reach.health().is_isolated {
                     self.next_look = Some(self.now);

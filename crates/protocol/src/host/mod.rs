@@ -9,6 +9,7 @@ mod freezing;
 mod links;
 mod log;
 mod peers;
+mod racks;
 mod stopping;
 
 use std::{
@@ -202,6 +203,9 @@ impl Host {
         if self.node.is_some() {
             let due = self.probes.take_due(now, &self.settings, self.reach.doubts());
             due.into_iter().for_each(|peer| self.probe(peer));
+        }
+        if self.node.as_ref().is_some_and(Node::are_other_racks_away) {
+            self.review_racks();
         }
         if self.next_canvass <= now {
             self.canvass();

@@ -299,7 +299,7 @@ impl<'a> Repair<'a> {
     fn step_to_span_racks(&mut self, group: &Group, situation: &Situation) -> Option<Step> {
         let (view, me) = (self.cx.view(), self.cx.me());
         let backup = group.keepers.iter().copied().rfind(|keeper| *keeper != me);
-        // An empty group fits anywhere. But puts need some to stay, for when the other racks are full.
+        // An empty group fits anywhere. But puts need some to stay, for when the other racks are away.
         let spanning = view.open_groups_of(me).filter(|(_, open)| view.spans_racks(&open.keepers));
         let is_in_reserve =
             || !situation.has_saved_values && spanning.count() >= MOST_GROUPS_PER_NODE / 2;

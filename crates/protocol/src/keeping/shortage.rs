@@ -69,6 +69,18 @@ impl Keeper {
                 let in_doubt = owner.map_or(0, |owner| owner.values_in_doubt(is_heard));
                 let in_doubt = in_doubt.saturating_add(replica.values.doubted().len());
                 shortage.awaited += in_doubt.min(saved) as u64;
+                if view.copies > 1 && view.are_in_one_rack(&Vec::from_iter(heard())) {
+                    let may_take = |host: NodeId| {
+                        is_heard(&host)
+                            && !(replica.full_until.contains_key(&host) || cx.is_crowded(host))
+                            && !(cx.shut_off().contains(&host) || cx.is_known_to_stop(host))
+                    };
+                    match view.staying_elsewhere(cx.me()).map(may_take).max() {
+                        Some(true) => shortage.awaited += saved as u64,
+                        Some(false) => shortage.in_one_rack += saved as u64,
+                        None => {}
+                    }
+                }
                 continue;
             }
             let may_join =

@@ -29,6 +29,18 @@ impl Node {
         owner < self.id() && self.puts.must_give_way(key)
     }
 
+    pub(crate) fn are_other_racks_away(&self) -> bool {
+        self.cx.are_other_racks_away()
+    }
+
+    /// That changes which groups can take a put.
+    pub(crate) fn set_other_racks_away(&mut self, are_away: bool) {
+        self.cx.set_other_racks_away(are_away);
+        self.cx.want_view();
+        self.puts.install(&mut self.cx);
+        self.route_signals();
+    }
+
     /// For a drain that began in that view, and has been undone.
     pub fn take_places_back(&mut self, before: &View) {
         crate::keeping::take_places_back(&mut self.cx, before);

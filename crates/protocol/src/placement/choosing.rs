@@ -26,6 +26,8 @@ pub(crate) struct Placement<'a> {
     /// The higher, the less likely a member is to have room for the group in hand.
     pub misfits: BTreeMap<NodeId, usize>,
     crowd: Option<Crowd>,
+    /// A new group that is all in one rack could take no put.
+    needs_another_rack: bool,
 }
 
 /// Beyond a mesh, hundreds of owners choose in one view, and would all find the same member least loaded.
@@ -51,7 +53,7 @@ impl<'a> Placement<'a> {
                 .collect(),
         });
         let laden = view.members.keys().copied().filter(|node| cx.is_laden(*node)).collect();
-        Self { crowd, laden, ..placement }
+        Self { crowd, laden, needs_another_rack: cx.needs_another_rack(), ..placement }
     }
 
     fn new(
@@ -77,6 +79,7 @@ impl<'a> Placement<'a> {
             laden: BTreeSet::new(),
             misfits: BTreeMap::new(),
             crowd: None,
+            needs_another_rack: false,
         }
     }
 
@@ -136,8 +139,9 @@ impl<'a> Placement<'a> {
         let repeats = |open: &Keepers| {
             open.len() == keepers.len() && keepers.iter().all(|keeper| open.contains(keeper))
         };
-        let is_useful =
-            keepers.len() >= self.view.copies && !self.open_groups(owner).iter().any(repeats);
+        let is_useful = keepers.len() >= self.view.copies
+            && !self.lacks_a_rack(&keepers)
+            && !self.open_groups(owner).iter().any(repeats);
         is_useful.then(|| self.note_group(keepers))
     }
 
@@ -168,6 +172,7 @@ impl<'a> Placement<'a> {
             && let Some(next) = (self.load.keys().copied().filter(|node| !keepers.contains(node)))
                 .min_by_key(|&n| {
                     (
+                        self.lacks_a_rack(&keepers) && self.shares_rack(n, &keepers),
                         self.uses(keepers[0], n),
                         self.shares_rack(n, &keepers),
                         self.burden(keepers[0], n),
@@ -177,6 +182,10 @@ impl<'a> Placement<'a> {
             keepers.push(next);
         }
         keepers
+    }
+
+    fn lacks_a_rack(&self, keepers: &[NodeId]) -> bool {
+        self.needs_another_rack && self.view.are_in_one_rack(keepers)
     }
 
     fn fullness(&self, node: NodeId) -> (usize, bool) {

@@ -6,6 +6,7 @@ pub(crate) mod companions;
 pub mod copies;
 pub mod group_set;
 pub mod openings;
+pub(crate) mod racks;
 pub mod readiness;
 pub mod reopening;
 pub mod view;

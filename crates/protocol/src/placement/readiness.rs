@@ -42,6 +42,8 @@ pub struct Shortage {
     pub without_room: u64,
     /// Values that every host which answers has already.
     pub without_host: u64,
+    /// Values that have all their copies in one rack, since the others are silent or full.
+    pub in_one_rack: u64,
     /// Changes whenever the repairs that this member pulls get bytes.
     pub progress: u64,
 }
@@ -55,6 +57,8 @@ pub enum Unrepaired {
     NoRoom(u64),
     #[error("{0} values are short of a backup, since too few hosts answer")]
     NoHost(u64),
+    #[error("{0} values have all their copies in one rack, since the others are silent or full")]
+    OneRack(u64),
     #[error("hosts that do not answer may have the only copies of some values")]
     OutOfReach,
     #[error(
@@ -189,6 +193,9 @@ impl Readiness {
             return None;
         }
         Some(match (total(|it| it.without_room), total(|it| it.without_host)) {
+            (0, 0) if total(|it| it.in_one_rack) > 0 && unseen().next().is_none() => {
+                Err(Unrepaired::OneRack(total(|it| it.in_one_rack)))
+            }
             (0, 0) if unseen().next().is_none() => companions.verdict(view, liveness, silent)?,
             (0, 0) => Err(Unrepaired::OutOfReach),
             (0, values) => Err(Unrepaired::NoHost(values)),

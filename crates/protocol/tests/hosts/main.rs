@@ -12,6 +12,7 @@ mod log;
 mod many;
 mod names;
 mod newcomers;
+mod racks;
 mod recoveries;
 mod restarts;
 mod silent_backups;

@@ -45,6 +45,8 @@ pub struct Log {
     pub bytes_sent: u64,
     /// Of the operator's commands.
     pub outcomes: Vec<Result<Outcome, Refusal>>,
+    /// When a committed beat last said that nobody had heard each node for a second.
+    pub missed_at: FxHashMap<NodeId, Time>,
     /// What every committed entry gives.
     table: Option<Table>,
     digests: FxHashMap<u64, u64>,
@@ -101,6 +103,7 @@ impl Log {
             sending: (Duration::ZERO, f64::INFINITY),
             bytes_sent: 0,
             outcomes: Vec::new(),
+            missed_at: FxHashMap::default(),
             table: None,
             digests: FxHashMap::default(),
             entries: Vec::new(),
@@ -493,6 +496,10 @@ impl Cluster {
             if self.trace {
                 println!("{:.4?} {beat:?}", self.now);
             }
+            let pace = (table.view.expel_after / 30).min(Duration::from_secs(1));
+            let missed = table.liveness.standings().filter(|(_, it)| it.missed_for >= pace);
+            let missed = missed.map(|(node, _)| node).chain(beat.opinions.stranded.iter().copied());
+            log.missed_at.extend(missed.map(|node| (node, self.now)));
             self.notices.extend(beat.heard.keys().copied().map(Notice::Renewed));
             self.notices
                 .extend(beat.marked.iter().map(|it| Notice::Condemned(*it, table.view.clone())));

@@ -18,6 +18,8 @@ pub struct WordOfDamage {
     forgone_in: FxHashMap<(NodeId, ValueId), u64>,
     /// When a promotion in each epoch of a group last left its owner.
     promoted: FxHashMap<(GroupId, u64), Time>,
+    /// The same for the dropping of a keeper too many.
+    dropped: FxHashMap<(GroupId, u64), Time>,
 }
 
 impl WordOfDamage {
@@ -42,6 +44,8 @@ impl WordOfDamage {
         for change in changes {
             if let Change::Step { group, epoch, step: Step::Promote { .. } } = *change {
                 self.promoted.insert((group, epoch), now);
+            } else if let Change::Step { group, epoch, step: Step::Drop(_) } = *change {
+                self.dropped.insert((group, epoch), now);
             }
         }
     }
@@ -49,6 +53,12 @@ impl WordOfDamage {
     /// Any copy that it has got since then is one that a worker there has fetched.
     pub fn has_forgone(&self, node: NodeId, id: ValueId, epoch: u64) -> bool {
         self.forgone_in.get(&(node, id)).is_some_and(|view| *view >= epoch)
+    }
+
+    /// Whether this copy was found bad only after the last request to drop a keeper in that epoch had left.
+    pub fn came_after_the_drop(&self, machine: usize, id: ValueId, epoch: u64) -> bool {
+        let times = self.dropped.get(&(id.group(), epoch)).zip(self.found.get(&(machine, id)));
+        times.is_some_and(|(asked, (found, _))| asked < found)
     }
 
     /// Whether a follower found its copy bad only after it had sent its `Synced`, and word of that

@@ -135,6 +135,9 @@ impl Oracle {
                 let hosts = self.values[&handle.value].ever_stored_on.count_ones() as usize;
                 let enough = is_body || hosts >= cluster.settings.copies;
                 ensure!(enough, Saved, "{worker} was told that {handle:?} is saved, too soon");
+                if !is_body {
+                    self.check_racks(cluster, worker, handle)?;
+                }
                 return Ok(vec![handle]);
             }
             (Goal::Fetch, Outcome::Fetched(value)) => {

@@ -98,9 +98,17 @@ impl Oracle {
             };
             let had = had.filter(|k| !has_only_a_spare(k));
             let is_news = |k| cluster.word_of_damage.was_on_its_way((k, machine(&k)), id, epoch);
+            // A request that has left can't be called back.
+            let is_drop = new.iter().all(|k| old.contains(k));
+            let is_too_late =
+                |k| is_drop && cluster.word_of_damage.came_after_the_drop(machine(k), id, epoch);
             let has = new.iter().filter(|k| match self.is_dead(cluster, **k) {
                 true => !old.contains(k) && self.values[&id].ever_stored_on & 1 << machine(k) != 0,
-                false => cluster.offers(machine(k), id) || !old.contains(k) && is_news(**k),
+                false => {
+                    cluster.offers(machine(k), id)
+                        || !old.contains(k) && is_news(**k)
+                        || is_too_late(*k)
+                }
             });
             let (had, has) = (had.count(), has.count());
             let is_short = has < had.min(cluster.settings.copies)

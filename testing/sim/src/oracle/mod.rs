@@ -11,6 +11,7 @@ mod expulsions;
 mod fused;
 mod keeping;
 mod messages;
+mod racks;
 mod reclaiming;
 mod recoveries;
 mod roots;

@@ -142,6 +142,11 @@ fn can_save(cx: &Context, group: &Group) -> bool {
     group.keepers.len() >= cx.view().copies
         && group.keepers.iter().all(|keeper| cx.is_member(*keeper))
         && group.keepers.iter().all(|keeper| *keeper == cx.me() || !cx.shut_off().contains(keeper))
+        && !lacks_a_rack(cx, group)
+}
+
+fn lacks_a_rack(cx: &Context, group: &Group) -> bool {
+    cx.needs_another_rack() && cx.view().are_in_one_rack(&group.keepers)
 }
 
 impl Puts {
@@ -199,11 +204,28 @@ impl Puts {
 
     pub fn on_saved(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(&(key, began)) = self.attempts.get(&value) {
+            if cx.needs_another_rack() && lacks_a_rack(cx, &cx.view().groups[&value.group()]) {
+                return self.replace_attempt(cx, key, value);
+            }
             if self.puts[&key].long_since.is_none() && !self.refused.contains(&key) {
                 self.backups.note_saved(cx, cx.now().saturating_sub(began));
             }
             self.end(cx, key, Ok(value));
         }
+    }
+
+    /// For one whose group has been repaired into one rack meanwhile, or was chosen while the others were away.
+    fn replace_attempt(&mut self, cx: &mut Context, key: CallKey, value: ValueId) {
+        self.attempts.remove(&value);
+        let put = self.put(key);
+        let was_latest = put.latest() == Some(value);
+        put.attempts.retain(|other| *other != value);
+        put.refusals.retain(|(other, _)| *other != value);
+        put.resumed.take_if(|other| *other == value);
+        if was_latest {
+            self.attempt(cx, key);
+        }
+        cx.signal(Signal::EndPut(value, None));
     }
 
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
@@ -538,7 +560,8 @@ impl Puts {
     fn wanted_groups(&self, cx: &Context, health: &Health) -> Vec<Change> {
         let open = self.ordinary_groups(cx).count();
         let most = GROUPS_PER_NODE.max(open + usize::from(self.lacks_a_group(cx, health)));
-        if open >= most || health.is_isolated {
+        // What is left after the loss of a larger rack is isolated too.
+        if open >= most || health.is_isolated && !cx.are_other_racks_away() {
             return Vec::new();
         }
         let mut placement = Placement::of_member(cx, &health.unheard);

@@ -156,3 +156,24 @@ def test_added_hosts_hand_over_to_a_cluster_that_was_recovered(start, connect, t
         assert connect(heir).lookup("day", timeout=15).fetch(timeout=15) == DATA
     finally:
         heir.kill()
+
+
+@pytest.mark.slow
+def test_a_voter_keeps_its_values_if_their_heir_dies_while_it_waits_to_resign(start, connect):
+    leaver, heir = (cluster := start(2, voters=3, memory="64MiB")).nodes
+    maker = connect(leaver)
+    handle = maker.put(value := bytes(100_000))
+    reader = connect(third := cluster.add_node())
+    eventually(lambda: len(reader.stats()["voters"]) == 3)
+    maker.send(reader, handle)
+    handle = reader.recv(timeout=30).body
+    maker.close()
+    time.sleep(SETTLE_SECONDS)
+    with paused(third.pid):
+        os.kill(leaver.pid, signal.SIGTERM)
+        eventually(lambda: "stops once another has its vote" in leaver.log.read_text())
+        heir.kill()
+        eventually(lambda: "no host has answered that is not stopping" in leaver.log.read_text())
+    eventually(lambda: third.id in handle.hosts, 60)
+    leaver.kill()
+    assert handle.fetch(timeout=60) == value

@@ -290,7 +290,7 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
     }
     let watch = move || {
         signals.forever().for_each(|signal| match signal {
-            SIGHUP | SIGINT | SIGTERM | SIGPWR => stopper.stop(STOP_PATIENCE),
+            SIGHUP | SIGINT | SIGTERM | SIGPWR => stopper.stop_without_loss(STOP_PATIENCE),
             SIGQUIT => stopper.stop(Duration::ZERO),
             _ => {}
         })

@@ -90,7 +90,7 @@ impl Arbiter {
     /// What only a member could answer gets no reply.
     fn on_input(&mut self, input: Input) {
         match input {
-            Input::Stop { patience } => {
+            Input::Stop { patience, .. } => {
                 self.log.begin_to_stop();
                 let (_, least) = self.stop.get_or_insert((awake_time(), patience));
                 *least = patience.min(*least);

@@ -70,6 +70,7 @@ pub enum Input {
     /// See [`Stopper::stop`].
     Stop {
         patience: Duration,
+        outlasts_company: bool,
     },
     /// Stop at once, for this reason.
     Fail(String),
@@ -93,7 +94,12 @@ impl Stopper {
     /// The node first hands over what only it keeps, and `run` fails if that stands still for `patience`.
     /// With none, it does not try.
     pub fn stop(&self, patience: Duration) {
-        self.0.send(Input::Stop { patience });
+        self.0.send(Input::Stop { patience, outlasts_company: false });
+    }
+
+    /// The same, but it keeps its last copies for as long as a host answers that is not stopping.
+    pub fn stop_without_loss(&self, patience: Duration) {
+        self.0.send(Input::Stop { patience, outlasts_company: true });
     }
 }
 

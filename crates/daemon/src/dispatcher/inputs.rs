@@ -91,7 +91,9 @@ impl Dispatcher {
             Input::TakePlacesBack(before) => {
                 self.host.node_mut().into_iter().for_each(|node| node.take_places_back(&before))
             }
-            Input::Stop { patience } => self.begin_to_stop(patience),
+            Input::Stop { patience, outlasts_company } => {
+                self.begin_to_stop(patience, outlasts_company)
+            }
             Input::Fail(why) => self.fail(why),
         }
     }

@@ -100,9 +100,11 @@ pub struct Dispatcher {
     is_outnumbered: bool,
     start: start::Start,
     /// Of a stop, with when to say what it waits for.
-    handover: Option<(Patience, Option<Time>)>,
+    handover: Option<(Patience, Time)>,
     /// When it gave up its vote, and how long it may wait for another to take that.
     resignation: (Time, Duration),
+    /// Of a handover that has ended, for as long as it would begin again if an heir were lost.
+    ended_handover: Option<Patience>,
     /// A node that is stopping leaves once it has given up its vote, or else then.
     leave_at: Option<Time>,
     stop_at: Option<Time>,
@@ -147,6 +149,7 @@ impl Dispatcher {
             start: start::Start::default(),
             handover: None,
             resignation: Default::default(),
+            ended_handover: None,
             leave_at: None,
             stop_at: None,
             failure: None,
@@ -194,7 +197,7 @@ impl Dispatcher {
     fn next_timer(&self) -> Time {
         let is_waiting = self.copies.admission.has_line()
             || self.start.awaits_backups()
-            || self.handover.is_some()
+            || self.watches_heirs()
             || self.copies.needs_chores()
             || self.calls.need_chores()
             || self.workers.have_a_full_mailbox();
@@ -272,7 +275,7 @@ impl Dispatcher {
         }
         self.copies.forget_largest();
         self.tick();
-        if self.handover.is_some() {
+        if self.watches_heirs() {
             self.step(Step::HandOver);
         }
         if self.leave_at.is_some_and(|at| at <= self.now) {

@@ -12,10 +12,15 @@ use crate::control::RESIGN_WITHIN;
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(60);
 
 impl Dispatcher {
     pub(super) fn is_stopping(&self) -> bool {
         self.handover.is_some() || self.leave_at.is_some() || self.stop_at.is_some()
+    }
+
+    pub(super) fn watches_heirs(&self) -> bool {
+        self.handover.is_some() || self.ended_handover.is_some()
     }
 
     /// What only they hold then needs no handing over.
@@ -25,29 +30,34 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn begin_to_stop(&mut self, patience: Duration) {
+    pub(super) fn begin_to_stop(&mut self, patience: Duration, outlasts_company: bool) {
         if let Some((handover, _)) = &mut self.handover {
             handover.shorten(patience, self.now);
         } else if self.is_stopping() {
             self.resignation.1 = self.resignation.1.min(patience);
+            self.ended_handover.take_if(|_| !outlasts_company);
             self.on_log_changed();
         } else if patience.is_zero() {
             self.resign(patience);
         } else {
-            self.handover =
-                Some((Patience::new(patience, self.now), Some(self.now + EXPLAIN_AFTER)));
+            let patience = Patience::new(patience, self.now);
+            let patience = if outlasts_company { patience.outlasting_company() } else { patience };
+            self.handover = Some((patience, self.now + EXPLAIN_AFTER));
         }
         // Even a node that goes at once must be nobody's heir.
         _ = self.host.hand_over();
     }
 
     pub(super) fn hand_over(&mut self) {
-        let Some((handover, explain_at)) = &mut self.handover else { return };
+        let Some((handover, explain_at)) = &mut self.handover else { return self.look_at_heirs() };
         let patience = handover.limit;
         let copies = self.host.hand_over().err().unwrap_or_default();
         let mail = self.host.undelivered_mail();
         let left = match (copies.values, mail) {
-            (0, 0) => return self.resign(patience),
+            (0, 0) => {
+                self.ended_handover = Some(*handover).filter(Patience::outlasts_company);
+                return self.resign(patience);
+            }
             (0, _) => "messages that have yet to reach their hosts".into(),
             (values, _) => format!("what may be the last copies of up to {values} values"),
         };
@@ -60,11 +70,30 @@ impl Dispatcher {
                 why.as_deref().unwrap_or("no host that stays, answers and has room took them")
             )));
             self.resign(Duration::ZERO);
-        } else if explain_at.take_if(|at| *at <= self.now).is_some() {
+        } else if *explain_at <= self.now {
+            *explain_at = self.now + EXPLAIN_EVERY;
+            let limit = match copies.values > 0 && handover.outlasts_company() {
+                true => "in which no host has answered that is not stopping too",
+                false => "with no progress",
+            };
             warn!(
                 "this node still has {left}. It stops once other hosts have them, or after \
-                 {patience:?} with no progress; to stop a whole cluster at once, send SIGQUIT (Ctrl-\\)"
+                 {patience:?} {limit}. If this lasts, see whether `moorings status` shows a leader, \
+                 and a host that has room and is not drained; to stop at once and lose them, as for \
+                 a whole cluster, send SIGQUIT (Ctrl-\\)"
             );
+        }
+    }
+
+    /// The wait for another node to take the vote is long when one has just died, and that may have been an heir.
+    fn look_at_heirs(&mut self) {
+        let is_held_up = self.resignation.0 + RESIGN_WITHIN < self.now;
+        if is_held_up
+            && self.host.hand_over().is_err()
+            && let Some(last) = self.ended_handover.take()
+        {
+            let patience = Patience::new(last.limit, self.now).outlasting_company();
+            (self.handover, self.leave_at) = (Some((patience, self.now)), None);
         }
     }
 
@@ -77,7 +106,7 @@ impl Dispatcher {
 
     /// Says goodbye, and stops once that is in the log.
     pub(super) fn leave(&mut self) {
-        self.leave_at = None;
+        (self.leave_at, self.ended_handover) = (None, None);
         self.host.leave();
         let can_leave = !self.host.has_left() && !self.log.standing().has_halted();
         self.stop_at.get_or_insert(if can_leave { self.now + LEAVE_WITHIN } else { self.now });

@@ -57,6 +57,13 @@ impl Keeper {
         self.load.told.retain(|peer, _| load != Load::Light && cx.is_member(*peer));
     }
 
+    /// For a member that may own none of this host's groups, and so have been told nothing.
+    pub fn tell_if_stopping(&mut self, cx: &mut Context, peer: NodeId) {
+        if cx.is_stopping() && self.load.told.insert(peer, Load::Stopping) != Some(Load::Stopping) {
+            cx.tell(peer, Message::Load(Load::Stopping));
+        }
+    }
+
     fn is_laden(&self, cx: &Context) -> bool {
         let (view, capacity) = (cx.view(), cx.settings().capacity);
         if view.copies == 1 || capacity == u64::MAX {

@@ -18,6 +18,8 @@ use std::{
 use crate::{GroupId, Message, NodeId, Time, context::Context};
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
+/// A host that has not answered by then is not the only one to be asked whether it is stopping.
+const ANSWER_WITHIN: Duration = Duration::from_millis(200);
 /// Less than the time between two tries of a full host.
 const LONGEST_LULL: Duration = Duration::from_secs(7);
 
@@ -40,6 +42,8 @@ pub struct LastCopies {
     pub copying_since: Option<Time>,
     /// A host has fallen silent in such a turn, which says nothing about its room.
     pub is_interrupted: bool,
+    /// Since this was last asked, a host has answered that is not stopping, though it may be full or drained.
+    pub has_company: bool,
     /// Some of them have no keeper left that could yet say that it stays.
     pub(crate) needs_drain: bool,
 }
@@ -86,12 +90,14 @@ struct Peer {
     heir_to: Option<BTreeSet<GroupId>>,
     progress: u64,
     has_pulled: bool,
+    has_answered: bool,
 }
 
 impl Handover {
     pub fn on_answer(&mut self, from: NodeId, groups: BTreeSet<GroupId>, progress: u64) {
         if let Some(peer) = self.peers.get_mut(&from) {
             peer.has_pulled |= peer.progress != progress;
+            peer.has_answered = true;
             (peer.is_asked, peer.heir_to, peer.progress) = (false, Some(groups), progress);
         }
     }
@@ -131,11 +137,25 @@ impl Handover {
         let under_way = || self.turns.iter().filter(|(_, it)| now < it.last_pull + LONGEST_LULL);
         left.copying_since = under_way().map(|(_, turn)| turn.first_pull).min();
         left.is_interrupted = under_way().any(|((_, host), _)| silent.contains(host));
-        self.peers.values_mut().for_each(|peer| peer.has_pulled = false);
+        left.has_company = left.values > 0 && self.has_company(cx);
+        self.peers.values_mut().for_each(|it| (it.has_pulled, it.has_answered) = (false, false));
         if self.fewest_values.is_none_or(|fewest| left.values < fewest) {
             (self.fewest_values, left.has_advanced) = (Some(left.values), true);
         }
         if left.values == 0 { Ok(()) } else { Err(left) }
+    }
+
+    /// It asks one host at a time, since a whole cluster may be stopping. One that is says so ahead of its answer.
+    fn has_company(&mut self, cx: &mut Context) -> bool {
+        let (view, me, now) = (cx.view().clone(), cx.me(), cx.now());
+        let may_stay = |node: &NodeId| cx.is_member(*node) && !cx.is_known_to_stop(*node);
+        let has_company = self.peers.iter().any(|(node, it)| it.has_answered && may_stay(node));
+        let is_late = |it: &Peer| it.is_asked && it.next_question + ANSWER_WITHIN < now;
+        let members = view.members.keys().copied();
+        let mut ring = members.clone().filter(|it| *it > me).chain(members.filter(|it| *it < me));
+        let next = ring.find(|node| may_stay(node) && !self.peers.get(node).is_some_and(is_late));
+        next.into_iter().for_each(|node| self.ask(cx, node));
+        has_company
     }
 
     /// Even an heir is asked again and again, which shows whether it still answers.

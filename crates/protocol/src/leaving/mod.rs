@@ -19,16 +19,27 @@ pub struct Patience {
     advanced_at: Time,
     /// A copy is in time if it begins within `limit` of this: the last advance, or fault that broke one off.
     tries_from: Time,
+    outlasts_company: bool,
 }
 
 impl Patience {
     pub fn new(limit: Duration, now: Time) -> Self {
-        Self { limit, left: usize::MAX, advanced_at: now, tries_from: now }
+        Self { limit, left: usize::MAX, advanced_at: now, tries_from: now, outlasts_company: false }
+    }
+
+    /// It does not run out with last copies while a host answers that is not stopping, unless it is shortened. Somebody
+    /// can still make room there, or add a host, or recover the log.
+    pub fn outlasting_company(self) -> Self {
+        Self { outlasts_company: true, ..self }
+    }
+
+    pub fn outlasts_company(&self) -> bool {
+        self.outlasts_company
     }
 
     pub fn shorten(&mut self, limit: Duration, now: Time) {
         if limit < self.limit {
-            (self.limit, self.advanced_at) = (limit, now);
+            (self.limit, self.advanced_at, self.outlasts_company) = (limit, now, false);
         }
     }
 
@@ -38,6 +49,9 @@ impl Patience {
             (self.advanced_at, self.tries_from) = (now, now);
         } else if copies.is_interrupted {
             self.tries_from = now;
+        }
+        if copies.has_company && self.outlasts_company {
+            self.advanced_at = now;
         }
         let is_under_way =
             copies.copying_since.is_some_and(|at| at <= self.tries_from + self.limit);

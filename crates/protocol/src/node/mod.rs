@@ -493,6 +493,7 @@ impl Node {
             Message::Shuffle(rooms) => self.keeper.on_shuffle(cx, rooms),
             Message::AskHeir => {
                 cx.set_load(from, Load::Stopping);
+                self.keeper.tell_if_stopping(cx, from);
                 let groups = self.keeper.heir_to(cx);
                 cx.tell(from, Message::Heir { groups, progress: self.repair_progress });
             }

@@ -1,5 +1,7 @@
 //! When a node that has been asked to stop may go.
 
+use moorings_protocol::leaving::Patience;
+
 use super::*;
 
 /// Each goes as soon as it may. Gives those that are still there after so long.
@@ -116,4 +118,89 @@ fn a_host_that_leaves_with_a_last_copy_leaves_its_group_lost() {
     hosts.all[1].host.leave();
     hosts.run(seconds(1));
     assert!(hosts.view().lost.contains(&handle.value.group()));
+}
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The hosts that give up with last copies in twice their patience. Those that may go do.
+fn giving_up(hosts: &mut Hosts, stopping: &[usize]) -> Vec<usize> {
+    let patience = Patience::new(PATIENCE, hosts.now).outlasting_company();
+    let (mut left, mut given_up) =
+        (BTreeMap::from_iter(stopping.iter().map(|it| (*it, patience))), Vec::new());
+    hosts.run_watching(PATIENCE * 2, |hosts| {
+        left.retain(|&index, patience| {
+            let Err(copies) = hosts.all[index].host.hand_over() else { return true };
+            let may_wait = patience.may_wait(hosts.now, copies, 0);
+            given_up.extend((!may_wait).then_some(index));
+            may_wait
+        })
+    });
+    given_up
+}
+
+/// The second host has the only copy, and the third is drained.
+fn last_copy_beside_a_drained_host() -> (Hosts, Handle) {
+    let mut hosts = Hosts::new(3);
+    hosts.all[2].host.order(Change::Drain(node(2)));
+    hosts.run(seconds(2));
+    let value = hosts.put(1);
+    hosts.leave_in_ticket(1, &[value]);
+    hosts.paused.insert(0);
+    (hosts, value)
+}
+
+/// Bug 6164.
+#[test]
+fn last_copies_are_kept_beside_a_drained_host_until_another_joins() {
+    let (mut hosts, value) = last_copy_beside_a_drained_host();
+    assert_eq!(giving_up(&mut hosts, &[1]), [0; 0]);
+    assert!(!hosts.has_copy(2, value.value), "a drained host takes nothing");
+    let added = hosts.start(profile(3));
+    assert_eq!(stop(&mut hosts, &[1], seconds(5)), [0; 0]);
+    assert!(hosts.has_copy(added, value.value));
+}
+
+#[test]
+fn they_are_not_kept_beside_a_host_that_is_silent_or_stops_too() {
+    let (mut hosts, _) = last_copy_beside_a_drained_host();
+    hosts.paused.insert(2);
+    assert_eq!(giving_up(&mut hosts, &[1]), [1]);
+    let (mut hosts, _) = last_copy_beside_a_drained_host();
+    assert_eq!(giving_up(&mut hosts, &[1, 2]), [1]);
+}
+
+#[test]
+fn hosts_that_all_stop_at_once_all_end() {
+    let mut hosts = Hosts::new(6);
+    put_on_each(&mut hosts);
+    let all = Vec::from_iter(0..6);
+    let given_up = giving_up(&mut hosts, &all);
+    let has_ended = |it: &usize| given_up.contains(it) || hosts.all[*it].host.hand_over().is_ok();
+    assert_eq!(all.iter().map(has_ended).collect::<Vec<_>>(), [true; 6]);
+}
+
+/// Bug 6168.
+#[test]
+fn last_copies_are_kept_until_the_log_has_a_leader_again() {
+    let mut hosts = Hosts::new(3);
+    let value = hosts.put(0);
+    let backup = index(hosts.group(value).keepers[1]);
+    hosts.paused.insert(backup);
+    hosts.log.is_down = true;
+    assert_eq!(giving_up(&mut hosts, &[0]), [0; 0]);
+    hosts.elect(STEP);
+    assert_eq!(stop(&mut hosts, &[0], seconds(10)), [0; 0]);
+    assert!(hosts.has_copy(3 - backup, value.value));
+}
+
+#[test]
+fn a_stop_that_is_cut_short_waits_for_no_company() {
+    let (mut hosts, _) = last_copy_beside_a_drained_host();
+    let mut patience = Patience::new(PATIENCE, hosts.now).outlasting_company();
+    patience.shorten(seconds(2), hosts.now);
+    let mut may_wait = true;
+    hosts.run_watching(seconds(5), |hosts| {
+        may_wait = patience.may_wait(hosts.now, hosts.all[1].host.hand_over().unwrap_err(), 0);
+    });
+    assert!(!may_wait);
 }

@@ -58,6 +58,6 @@ Before those limits, in 500 seeds, every refusal that such workers did not expla
 ## What it costs
 
 - One producer that nobody keeps up with can now fill seven eighths of the cluster, after one wait of 10 s. Before, it stopped at its own store and as much again in backups.
-  A consumer that has been away for that long may then have only an eighth of a store to work in.
+  A consumer that has been away for that long then [works in an overdraft](../bugs/6169-shedding-wedges-a-late-consumer.md), or in an eighth of a store if the job has no memory for one.
 - A group that has been shed is closed, and stays in the view until its last value is freed.
 - A put still waits only 20 s. If one group takes longer to copy, it raises `StoreFull` while room is on its way.

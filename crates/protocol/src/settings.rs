@@ -290,6 +290,8 @@ pub enum Flaw {
     NeverShuffle,
     /// A full host keeps all that its workers have put, whoever holds it.
     NeverShed,
+    /// What other hosts have shed onto a store keeps its puts and backups out.
+    CountShed,
     /// A put goes round the other racks when they are full or don't answer its owner.
     StayInRack,
     /// The daemon reuses memory that a reader still has pinned.

@@ -15,8 +15,8 @@ pub enum Room {
     /// A keeper's copy that may go this many bytes beyond. Only one that starts within the capacity may
     /// go beyond it by over a quarter, and that excess does not count against a reader's copy.
     Overdrawn(u64),
-    /// A copy from a group of so many bytes, which fits nowhere. The store may go beyond the capacity by
-    /// a quarter, or by that group if it is larger, but never to over twice the capacity.
+    /// A keeper's copy that has nowhere else to go. The store may go so many bytes beyond the capacity, but
+    /// never to over twice that. The caller has made sure that the memory is free.
     LastResort(u64),
     /// A reader's copy. One of any size up to the capacity is admitted unless the store is already
     /// over a quarter beyond it. So a full host can fetch, and resident memory never passes 2.25
@@ -69,14 +69,11 @@ impl Budget {
                     self.excess_with(bytes) <= by.min(self.capacity / 4)
                 }
                 Room::Overdrawn(by) => self.excess_with(bytes) <= by,
-                Room::LastResort(group_bytes) => {
-                    // The store gives out whole pages, so a group takes a little more than its bytes.
-                    let by = group_bytes.saturating_add(self.capacity / 64);
-                    self.excess_with(bytes) <= by.clamp(self.capacity / 4, self.capacity)
-                }
-                Room::Fetched => self.used <= self.overdraft_limit() + self.excused,
-                Room::FetchedBesides(bytes) => {
-                    self.used <= self.overdraft_limit() + self.excused + bytes
+                Room::LastResort(by) => self.excess_with(bytes) <= by.min(self.capacity),
+                Room::Fetched => self.admits(bytes, Room::FetchedBesides(0)),
+                Room::FetchedBesides(besides) => {
+                    self.used <= self.overdraft_limit() + self.excused + besides
+                        && self.excess_with(bytes) <= self.overdraft_limit() + besides
                 }
                 Room::Passing => self.excess_with(bytes) <= self.overdraft_limit(),
                 Room::Reserved => true,

@@ -334,7 +334,8 @@ impl<A, B> PutCalls<A, B> {
             return None;
         }
         admission.forget_puts_unless(|call| self.is_open(call));
-        admission.room_for_put(request, *now)
+        let room = admission.room_for_put(request, *now);
+        room.or_else(|| admission.put_beside_shed(request, host.node()?, *now))
     }
 
     fn save_again<S: Space>(

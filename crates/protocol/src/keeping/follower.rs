@@ -178,6 +178,10 @@ impl Follower {
         self.has_said_no_room = false;
     }
 
+    pub fn is_filling(&self) -> bool {
+        matches!(self.progress, Progress::Filling { .. })
+    }
+
     pub fn has_confirmed_inventory(&self) -> bool {
         self.progress == Progress::Synced
     }

@@ -29,6 +29,9 @@ impl Keeper {
     }
 
     pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
+        if self.does_without(cx, value) {
+            return;
+        }
         if self.makes_room_for(cx, value.group()) || self.makes_way_for(cx, value.group()) {
             return;
         }
@@ -36,6 +39,20 @@ impl Keeper {
         self.follower(value.group())
             .into_iter()
             .for_each(|follower| follower.on_no_room(cx, value));
+    }
+
+    /// In a group that fits nowhere, a value that is larger than this store must not keep the rest from counting. The
+    /// owner hears that this host is full only once it has those, or it would try another.
+    fn does_without(&mut self, cx: &mut Context, value: ValueId) -> bool {
+        let store_bytes = cx.settings().store_bytes;
+        let Some(replica) = self.replicas.get(&value.group()) else { return false };
+        let has_smaller = || replica.values.sizes().any(|(size, _)| size <= store_bytes);
+        let is_too_large = replica.values.get(&value).is_some_and(|it| it.size > store_bytes);
+        if !(replica.may_overdraw && is_too_large && has_smaller()) {
+            return false;
+        }
+        self.on_stalled(cx, value);
+        self.follower(value.group()).is_some_and(|follower| follower.is_filling())
     }
 
     pub(super) fn on_keep(&mut self, cx: &mut Context, handle: Handle) {

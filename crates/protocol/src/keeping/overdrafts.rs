@@ -27,6 +27,18 @@ impl Replica {
         newcomer.into_iter().for_each(|node| cx.tell(node, Message::Overdraw(id)));
     }
 
+    /// How many keepers answer, but for those that lack values and have no room for them.
+    pub(super) fn whole_keepers(
+        &self,
+        cx: &Context,
+        group: &Group,
+        silent: &BTreeSet<NodeId>,
+    ) -> usize {
+        let is_partial =
+            |it: &NodeId| self.lacking_since.contains_key(it) && self.full_until.contains_key(it);
+        cx.view().answering_keepers(group, silent).filter(|it| !is_partial(it)).count()
+    }
+
     /// Whether some member could join the group, and has not lately been too full for it.
     pub(super) fn may_fit_somewhere(
         &self,
@@ -51,7 +63,7 @@ impl Keeper {
             let (Role::Owner(_), Some(group)) = (&replica.role, view.groups.get(&id)) else {
                 continue;
             };
-            if view.answering_keepers(group, silent).count() >= view.copies {
+            if replica.whole_keepers(cx, group, silent) >= view.copies {
                 replica.may_overdraw &= replica.is_pressing;
             } else if !replica.may_overdraw
                 && (replica.full_until.len() >= MOST_REFUSALS

@@ -301,6 +301,10 @@ impl Owner {
         self.followers.iter().flat_map(|follower| &follower.lacks).copied()
     }
 
+    pub fn lacked_by(&self, node: NodeId) -> impl Iterator<Item = ValueId> {
+        self.followers.iter().filter(move |it| it.node == node).flat_map(|it| &it.lacks).copied()
+    }
+
     pub fn unsaved_puts(&self) -> usize {
         self.puts.len()
     }

@@ -63,6 +63,8 @@ pub(super) struct Situation {
     pub is_empty: bool,
     pub has_saved_values: bool,
     pub is_newcomer_ready: bool,
+    /// It lacks a value that is larger than its store.
+    pub is_newcomer_too_small: bool,
     /// It does not give way yet for being slow: see [`Attempt`].
     pub is_newcomer_spared: bool,
     /// The followers that have only the records of some values, though they may be ready.
@@ -212,6 +214,14 @@ impl<'a> Repair<'a> {
             && let Some(unfit) = self.least_fit(group, situation).filter(|k| *k != me)
         {
             return Some(Step::Drop(unfit));
+        }
+        // It will never have more, so the other values wait for no expulsion.
+        if newcomer.is_some()
+            && situation.is_newcomer_ready
+            && situation.is_newcomer_too_small
+            && view.answering_keepers(group, &self.health.unheard).count() < view.copies
+        {
+            return Some(Step::Promote { replacing: None });
         }
         if let Some(newcomer) = newcomer.filter(|node| !situation.full.contains_key(node)) {
             let faster = self.faster_than(newcomer, group, situation);

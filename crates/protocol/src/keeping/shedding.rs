@@ -6,7 +6,8 @@
 //! Invariants:
 //!
 //! - No group is marked unless a put here has lately waited for longer than room takes to come back by itself.
-//! - No taker is filled. Room comes back only when a consumer lets go, and that may first have to put its result.
+//! - No taker is filled. Room comes back only when a consumer lets go, and that may first have to put its result. Nor does
+//!   what it has taken count against such a put, as far as there is memory for an overdraft.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,6 +31,8 @@ const FEWEST_LOOKED_AT: usize = 16;
 pub(super) struct Shedding {
     until: Time,
     pressing_until: Time,
+    /// Of the groups here that any host has shed, as of the last review.
+    shed_bytes: u64,
     /// The latest look at each of this node's open groups.
     looks: BTreeMap<GroupId, Look>,
 }
@@ -62,8 +65,16 @@ impl Shedding {
 }
 
 impl Keeper {
+    pub fn shed_bytes(&self) -> u64 {
+        self.shedding.shed_bytes
+    }
+
     /// A group of many values is judged by a slice of them, and by the next slice the next time.
     pub fn review_shedding(&mut self, cx: &Context, is_held_here: impl Fn(ValueId) -> bool) {
+        let is_shed = |id| cx.view().groups.get(id).is_some_and(|it| it.is_shed);
+        let shed = self.replicas.iter().filter(|(id, _)| is_shed(*id) && !cx.has(Flaw::CountShed));
+        self.shedding.shed_bytes =
+            shed.map(|(_, it)| it.values.bytes()).fold(0, u64::saturating_add);
         let before = std::mem::take(&mut self.shedding.looks);
         if self.shedding.until <= cx.now() || cx.has(Flaw::NeverShed) {
             return;

@@ -65,7 +65,9 @@ impl Keeper {
                 _ => continue,
             };
             let saved = replica.values.len().saturating_sub(owner.map_or(0, |o| o.unsaved_puts()));
-            if heard().count() >= view.copies {
+            let is_stuck =
+                replica.may_overdraw && replica.whole_keepers(cx, group, silent) < view.copies;
+            if heard().count() >= view.copies && !is_stuck {
                 let in_doubt = owner.map_or(0, |owner| owner.values_in_doubt(is_heard));
                 let in_doubt = in_doubt.saturating_add(replica.values.doubted().len());
                 shortage.awaited += in_doubt.min(saved) as u64;

@@ -123,7 +123,14 @@ impl Replica {
     fn answer_once_safe(&mut self, cx: &mut Context, mut save: Save) {
         let needed = self.copies_needed(cx, &save);
         let Role::Owner(owner) = &mut self.role else { return };
-        if needed == 1 && cx.view().copies > 1 {
+        let fits_no_other = |value: &ValueId| {
+            let size = self.values.get(value).map_or(0, |stored| stored.size);
+            let mut others = cx.view().known().filter(|(node, _)| *node != cx.me());
+            others.all(|(_, profile)| profile.store_bytes < size)
+        };
+        let is_hopeless =
+            self.may_overdraw && !save.is_published && save.values.iter().any(fits_no_other);
+        if (needed == 1 || is_hopeless) && cx.view().copies > 1 {
             return owner.answer_save(cx, &save, Message::NoRoomForTicket { token: save.token });
         }
         let is_short = |value: &ValueId| match self.values.get(value).map(|stored| stored.bytes) {

@@ -101,6 +101,12 @@ impl Keeper {
                     is_empty: replica.values.is_empty(),
                     has_saved_values: replica.values.len() > owner.unsaved_puts(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
+                    is_newcomer_too_small: group.newcomer.is_some_and(|node| {
+                        let store_bytes = view.profile_of(node).map_or(0, |it| it.store_bytes);
+                        let mut lacked =
+                            owner.lacked_by(node).filter_map(|v| replica.values.get(&v));
+                        lacked.any(|stored| stored.size > store_bytes)
+                    }),
                     is_newcomer_spared: replica.attempt.is_some_and(|it| it.is_spared(cx.now())),
                     lacking: owner.lacking().collect(),
                     stuck: stuck.map(|(node, _)| *node).collect(),

@@ -9,6 +9,16 @@ impl Node {
         self.keeper.overdraft_for(group)
     }
 
+    /// What this host keeps of the groups that their first owners have shed.
+    pub(crate) fn shed_bytes(&self) -> u64 {
+        self.keeper.shed_bytes()
+    }
+
+    /// Whether the values that were put here would have at most half of the store, with one more.
+    pub(crate) fn is_within_own_share(&self, len: u64) -> bool {
+        self.puts.own_bytes().saturating_add(len) <= self.cx.settings().capacity / 2
+    }
+
     /// A put here has waited for room since then, and none for longer. Say so again for as long as one does.
     pub fn note_waiting_put(&mut self, since: Time) {
         self.keeper.note_waiting_put(since, self.cx.now());

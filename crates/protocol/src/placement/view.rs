@@ -93,6 +93,8 @@ pub struct Group {
     pub newcomer_since: u64,
     /// Its first owner still owns it. Only that node puts values in it, so no id is repeated.
     pub is_open: bool,
+    /// Its first owner has given it away for want of room.
+    pub is_shed: bool,
     /// If it was opened for the puts that are aimed at one of its keepers, that node.
     pub aim: Option<NodeId>,
     /// The view in which the owner last changed.
@@ -110,6 +112,7 @@ impl Group {
             newcomer: None,
             newcomer_since: 0,
             is_open: true,
+            is_shed: false,
             aim,
             owner_since: since,
             epoch: since,
@@ -499,12 +502,16 @@ impl View {
                     newcomer.filter(|n| self.members.contains_key(n) && !keepers.contains(n));
                 self.edit_group(id, |group| group.newcomer = newcomer);
             }
-            Step::Promote { replacing } => self.edit_group(id, |group| {
-                if let Some(newcomer) = group.newcomer.take() {
-                    group.keepers.retain(|keeper| Some(*keeper) != replacing);
-                    group.keepers.push(newcomer);
-                }
-            }),
+            Step::Promote { replacing } => {
+                let stays = replacing.is_some_and(|keeper| self.is_staying(keeper));
+                self.edit_group(id, |group| {
+                    if let Some(newcomer) = group.newcomer.take() {
+                        group.is_shed |= stays && group.is_open && replacing == group.owner;
+                        group.keepers.retain(|keeper| Some(*keeper) != replacing);
+                        group.keepers.push(newcomer);
+                    }
+                })
+            }
             Step::Drop(node) => self.edit_group(id, |group| group.keepers.retain(|k| *k != node)),
             Step::TakeOver(keeper) => self.edit_group(id, |group| group.owner = Some(keeper)),
             Step::Succeed { owner, newcomer } => {

@@ -114,9 +114,12 @@ impl Cluster {
     /// Says whether the put has its room. Ask again until it has, or is given up.
     pub fn take_room(&mut self, machine: usize, request: PutRequest) -> bool {
         let now = self.now;
-        let Rooms { admission, unsaved, .. } = self.rooms(machine);
+        let process = self.process(machine);
+        let Rooms { admission, unsaved, .. } = process.rooms.as_mut().expect("it has admission");
         admission.forget_puts_unless(|call| call == request.call);
         let stretch = admission.room_for_put(request, now);
+        let stretch =
+            stretch.or_else(|| admission.put_beside_shed(request, process.host.node()?, now));
         let has_room = stretch.is_some();
         unsaved.extend(stretch.map(|it| (request.call, it.into())));
         if !has_room {

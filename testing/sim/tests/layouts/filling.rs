@@ -7,7 +7,7 @@ use moorings_protocol::Settings;
 use rayon::prelude::*;
 
 use crate::{
-    given, layouts,
+    by_default, given, layouts,
     scene::{MB, Scene},
     seconds,
 };
@@ -96,6 +96,39 @@ fn shedding_leaves_a_consumer_room_for_its_results() {
         let fits = (0..results / MB).all(|_| scene.put(1, MB, None, seconds(20)));
         assert!(fits, "seed {seed}: the consumer has no room");
     });
+}
+
+/// A producer goes on through its refusals, until it has filled seven eighths of every store. Says whether its consumer
+/// can then put a result of a third of a store, without that letting the producer run further ahead.
+fn late_consumer_has_room(seed: u64, settings: Settings) -> bool {
+    let mut rng = Rng::with_seed(seed);
+    let (hosts, size) = (rng.usize(3..8), rng.u64(MB..4 * MB));
+    let memory = [given, by_default][rng.usize(..2)](CAPACITY);
+    let mut scene = Scene::new(seed, settings, &vec![memory; hosts], 0);
+    scene.boot(0..hosts);
+    for _ in 0..3 {
+        while scene.put(0, size, None, seconds(20)) {
+            scene.hand_on(1);
+        }
+    }
+    let used = Vec::from_iter((0..hosts).map(|machine| scene.cluster.used_bytes(machine)));
+    assert!(used.iter().all(|it| *it <= CAPACITY), "seed {seed}: the producer has taken {used:?}");
+    scene.put(1, CAPACITY / 3, None, seconds(20))
+}
+
+/// Bug 6169.
+#[test]
+fn what_has_been_shed_keeps_no_consumer_from_putting_its_result() {
+    (0..layouts() / 10).into_par_iter().for_each(|seed| {
+        assert!(late_consumer_has_room(seed, Settings::default()), "seed {seed}");
+    });
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn it_would_if_it_counted() {
+    let flaw = Some(moorings_protocol::Flaw::CountShed);
+    assert!(!(0..4).all(|it| late_consumer_has_room(it, Settings { flaw, ..Settings::default() })));
 }
 
 /// The first machine puts, and the second holds. The victim is any other, or the first. Says whether it struck.

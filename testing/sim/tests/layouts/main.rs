@@ -233,3 +233,36 @@ fn a_move_leaves_no_value_in_one_rack() {
     scene.boot([3]);
     assert!(scene.cluster.used_bytes(1) < 8 * MB && scene.cluster.used_bytes(2) == 0);
 }
+
+/// Bug 6002.
+#[test]
+fn a_put_waits_for_room_in_the_other_rack() {
+    let in_one_rack = |flaw| {
+        let memories = [given(64 * MB), given(8 * MB), given(64 * MB)];
+        let mut scene = Scene::new(0, Settings { flaw, ..Settings::default() }, &memories, 2);
+        scene.boot(0..3);
+        let saved = (0..12).filter(|_| scene.put(0, MB, None, seconds(3))).count();
+        assert!(saved >= 8, "only {saved} puts were saved");
+        scene.places().iter().filter(|machines| !machines.contains(&1)).count()
+    };
+    assert_eq!(in_one_rack(None), 0);
+    #[cfg(debug_assertions)]
+    assert_eq!(in_one_rack(Some(moorings_protocol::Flaw::StayInRack)), 4);
+}
+
+/// Bug 6045. The rest of three full hosts need half as much again, and those of four a third.
+#[test]
+fn full_stores_are_repaired_into_all_the_memory_that_is_free() {
+    for (hosts, memory) in [(3, given(32 * MB)), (4, given(32 * MB)), (4, by_default(32 * MB))] {
+        let mut scene = Scene::new(0, Settings::default(), &vec![memory; hosts], 0);
+        scene.boot(0..hosts);
+        for machine in (0..32).flat_map(|_| 0..hosts) {
+            scene.put(machine, MB / 2, None, seconds(1));
+        }
+        assert!(scene.values.len() >= 31 * hosts);
+        scene.hand_all_to(0);
+        scene.cluster.crash(hosts - 1);
+        scene.wait(seconds(25));
+        assert!(scene.is_whole(), "{hosts} hosts of {memory:?}");
+    }
+}

@@ -10,8 +10,9 @@
 //! | a fetch | a quarter beyond the capacity | waits in line, and later fetches behind it |
 //! | a prefetch | the same | is given up |
 //! | a repair | the capacity | keeps its turn among the `repairs` |
-//! | one that fits nowhere | its group beyond the capacity, within the memory that is really free | the same |
+//! | one that fits nowhere | twice the capacity, within the memory that is really free | the same |
 //!
+//! A put or a backup that has waited may take an `overdraft` of what other hosts have shed onto this one.
 //! Beside a huge value, a short put, backup or fetch that would have to wait is `passing` instead.
 //!
 //! Invariant: each refusal but a repair's is noted as a shortfall, which `eviction` makes up for.
@@ -19,6 +20,7 @@
 
 mod counting;
 mod eviction;
+mod overdraft;
 mod passing;
 mod pulls;
 mod repairs;

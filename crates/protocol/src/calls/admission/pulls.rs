@@ -10,13 +10,13 @@ use std::{
 
 use super::{
     Admission, Disk, Holdings, Space,
+    overdraft::overdraw,
     repairs::Start,
     reservation::{Asker, Request},
 };
 use crate::{GroupId, LONG_PUT_BYTES, Node, NodeId, Purpose, Room, Time, ValueId};
 
 const FETCH_STUCK_AFTER: Duration = Duration::from_secs(1);
-const SHARE_LEFT_FOR_FETCHES: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -118,7 +118,11 @@ impl<S: Space> Admission<S> {
                 .room_to_fetch(value, len, purpose, now)
                 .or_else(|wait| self.pass_as_fetch(value, len, now).ok_or(wait)),
             Purpose::Prefetch => self.room_to_fetch(value, len, purpose, now),
-            Purpose::Backup => self.room_to_back_up(value, len, since, unsaved_bytes, now),
+            Purpose::Backup => {
+                self.room_to_back_up(value, len, since, unsaved_bytes, now).or_else(|wait| {
+                    self.back_up_beside_shed(value, (len, since), node, now).ok_or(wait)
+                })
+            }
             Purpose::Repair => {
                 wanted.state = State::Asking;
                 self.repairs.enqueue(value, len, &wanted.sources);
@@ -229,7 +233,8 @@ impl<S: Space> Admission<S> {
             let may_overdraw = self.disk == Disk::Working || holdings.withheld().contains(&value);
             let limit = if may_overdraw { Room::Overdrawn(wanted.size) } else { Room::Saved };
             let stretch = self.space.allocate(wanted.size, limit).or_else(|| {
-                overdraw(&mut self.space, wanted.size, node.overdraft_for(value.group())?)
+                node.overdraft_for(value.group())?;
+                overdraw(&mut self.space, wanted.size, u64::MAX)
             });
             let Some(stretch) = stretch else { return Start::NoRoom };
             wanted.state = State::Admitted;
@@ -287,13 +292,6 @@ impl<S: Space> Admission<S> {
     fn set_state(&mut self, value: ValueId, state: State) {
         self.wanted.entry(value).and_modify(|wanted| wanted.state = state);
     }
-}
-
-/// For a repair that fits nowhere. A host that it fills must still be able to fetch, and so to let go.
-fn overdraw<S: Space>(space: &mut S, len: u64, group_bytes: u64) -> Option<S::Stretch> {
-    let most = space.most_possible();
-    let is_free = space.budget().used().saturating_add(len) <= most - most / SHARE_LEFT_FOR_FETCHES;
-    is_free.then(|| space.allocate(len, Room::LastResort(group_bytes)))?
 }
 
 /// Questions.

@@ -568,6 +568,11 @@ impl Puts {
         std::iter::from_fn(|| placement.group(cx.me(), most).map(Change::Open)).collect()
     }
 
+    /// Of the values that this node has put, and still owns.
+    pub fn own_bytes(&self) -> u64 {
+        self.sizes.total()
+    }
+
     pub fn is_open(&self, key: CallKey) -> bool {
         self.puts.contains_key(&key)
     }

@@ -60,6 +60,10 @@ impl Sizes {
         }
     }
 
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
     /// In all the open groups that have this keeper.
     pub fn kept_by(&self, cx: &Context, keeper: NodeId) -> u64 {
         let is_kept = |id| cx.view().groups.get(id).is_some_and(|it| it.keepers.contains(&keeper));

@@ -9,6 +9,8 @@
 **Fix.** After any find, by the scrub or by a fetch, every copy that has not been read since is due at once, and the limit on the rate is off until they all have been.
 The scrub still rests for as long as each read took, which leaves half of the disk to the mending. A copy that is known to be damaged is no longer read, so a last copy that can't be mended does not keep the scrub in a hurry.
 
+That alone still lost 1 value of 375. A chunk that differs is read twice more over 210 ms before it is condemned, and the scrub slept through that, which was 5 s for 24 blocks. It now reads other copies until the second look is due.
+
 **What is left.** The first find still comes at the usual pace. One bad block on a large disk stays hidden for up to 16 s a gigabyte, and no rate can close that, since a disk can't be read whole in 10 s.
 Putting every copy in doubt after a find would close the window after it, but would move a whole store for one bad block, and was not built.
 

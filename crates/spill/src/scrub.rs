@@ -17,7 +17,7 @@ use std::{
 
 use moorings_shm::{awake_time, sums::CHUNK_BYTES};
 
-use crate::{Spilled, files::Buffer, reads::HUNG_AFTER};
+use crate::{Spilled, files::Buffer, reads::HUNG_AFTER, spilled::READ_AGAIN_AFTER};
 
 const CHECK_EVERY: Duration = Duration::from_secs(4);
 const CHECK_FAILED_EVERY: Duration = Duration::from_millis(500);
@@ -38,6 +38,20 @@ pub(crate) enum Errand {
     Failed(Weak<Spilled>),
     /// Some copy has turned out to be bad, whoever was reading it.
     Hurry,
+}
+
+/// A chunk that differs is condemned only at a second look, and other copies are read meanwhile.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Look {
+    First,
+    Second,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Verdict {
+    Sound,
+    Differs,
+    Bad,
 }
 
 /// Copies, each with when it is due.
@@ -72,6 +86,8 @@ impl Round {
 struct Scrub {
     all: Round,
     failed: Round,
+    /// Chunks, each with when its second look is due.
+    differing: VecDeque<(Duration, Weak<Spilled>, usize)>,
     /// When the last of those is due that have not been read since the latest find.
     hurry_through: Duration,
     reader: Option<Reader>,
@@ -100,6 +116,10 @@ pub(crate) fn start(is_out: Arc<AtomicBool>) -> io::Result<mpsc::Sender<Errand>>
 impl Scrub {
     fn take_turn(&mut self) {
         let now = awake_time();
+        let due = self.differing.partition_point(|(due, ..)| *due <= now);
+        for (_, copy, index) in Vec::from_iter(self.differing.drain(..due)) {
+            _ = copy.upgrade().map(|copy| self.check(copy, index, Look::Second));
+        }
         let failed = self.failed.pop_due(now);
         let hurried = self.all.pop_due(self.hurry_through);
         let (is_hurried, next) = (hurried.is_some(), hurried.or_else(|| self.all.pop_due(now)));
@@ -132,7 +152,11 @@ impl Scrub {
         let pause = Duration::from_secs_f64(counted as f64 / MOST_BYTES_PER_S);
         let is_sound = (0..size.div_ceil(CHUNK_BYTES)).all(|index| {
             let began = awake_time();
-            let is_sound = copy.upgrade().is_some_and(|copy| self.reads_well(copy, index));
+            let verdict = copy.upgrade().map(|copy| self.check(copy, index, Look::First));
+            if verdict == Some(Verdict::Differs) {
+                self.differing.push_back((awake_time() + READ_AGAIN_AFTER[1], copy.clone(), index));
+            }
+            let is_sound = verdict == Some(Verdict::Sound);
             // A slow disk has as long again for its real work.
             let took = if is_sound { awake_time().saturating_sub(began) } else { Duration::ZERO };
             thread::sleep(pause.max(took));
@@ -144,35 +168,36 @@ impl Scrub {
         is_sound
     }
 
-    fn reads_well(&mut self, copy: Arc<Spilled>, index: usize) -> bool {
+    fn check(&mut self, copy: Arc<Spilled>, index: usize, look: Look) -> Verdict {
         if self.reader.is_none() && copy.hung_reads() < MOST_HUNG_READS {
             match Reader::start() {
                 Ok(reader) => self.reader = Some(reader),
                 // A limit on threads says nothing of the disk.
-                Err(_) => return copy.check(index, &mut Buffer::default()),
+                Err(_) => return copy.check(index, look, &mut Buffer::default()),
             }
         }
-        let verdict = self.reader.as_ref().and_then(|reader| reader.check(copy.clone(), index));
+        let verdict =
+            self.reader.as_ref().and_then(|reader| reader.check(copy.clone(), index, look));
         verdict.unwrap_or_else(|| {
             self.reader = None;
             copy.note_hang();
-            false
+            Verdict::Bad
         })
     }
 }
 
 /// A thread that is left behind if its read hangs.
 struct Reader {
-    chunks: mpsc::Sender<(Arc<Spilled>, usize)>,
-    verdicts: mpsc::Receiver<bool>,
+    chunks: mpsc::Sender<(Arc<Spilled>, usize, Look)>,
+    verdicts: mpsc::Receiver<Verdict>,
 }
 
 impl Reader {
     fn start() -> io::Result<Self> {
         let ((chunks, asked), (tell, verdicts)) = (mpsc::channel(), mpsc::channel());
         let mut buffer = Buffer::default();
-        let check = move |(copy, index): (Arc<Spilled>, usize)| {
-            _ = tell.send(copy.check(index, &mut buffer));
+        let check = move |(copy, index, look): (Arc<Spilled>, usize, Look)| {
+            _ = tell.send(copy.check(index, look, &mut buffer));
         };
         let thread = thread::Builder::new().name("spill-check".into());
         thread.spawn(move || asked.into_iter().for_each(check))?;
@@ -180,9 +205,9 @@ impl Reader {
     }
 
     /// A pause of the whole process does not count as the disk's.
-    fn check(&self, copy: Arc<Spilled>, index: usize) -> Option<bool> {
+    fn check(&self, copy: Arc<Spilled>, index: usize, look: Look) -> Option<Verdict> {
         let deadline = awake_time() + HUNG_AFTER;
-        self.chunks.send((copy, index)).ok()?;
+        self.chunks.send((copy, index, look)).ok()?;
         loop {
             match self.verdicts.recv_timeout(LOOK_EVERY) {
                 Err(RecvTimeoutError::Timeout) if awake_time() < deadline => {}

@@ -27,11 +27,12 @@ use tracing::warn;
 use crate::{
     files::{Buffer, Files, Stretch},
     reads::Reads,
-    scrub::Errand,
+    scrub::{Errand, Look, Verdict},
 };
 
 /// This may be the value's last copy, so one bad read must not condemn it.
-const READ_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+pub(crate) const READ_AGAIN_AFTER: [Duration; 2] =
+    [Duration::from_millis(10), Duration::from_millis(200)];
 
 /// A chunk that goes unread for longer than this may have been sound meanwhile. Nor does one slow try
 /// count for more, since this process may have been paused in it.
@@ -139,10 +140,21 @@ impl Spilled {
         }
     }
 
-    /// Whether the chunk is sound. Nobody needs it now, so an error does not count towards a bad block.
-    pub(crate) fn check(self: &Arc<Self>, index: usize, buffer: &mut Buffer) -> bool {
+    /// Nobody needs the chunk now, so an error does not count towards a bad block.
+    pub(crate) fn check(
+        self: &Arc<Self>,
+        index: usize,
+        look: Look,
+        buffer: &mut Buffer,
+    ) -> Verdict {
         match self.read_once(index, buffer) {
-            Some(Ok(is_sound)) => return is_sound || self.load(index, buffer).is_ok(),
+            Some(Ok(true)) => return Verdict::Sound,
+            Some(Ok(false)) if look == Look::First => return Verdict::Differs,
+            Some(Ok(false)) => {
+                if self.load_with(index, buffer, &READ_AGAIN_AFTER[..1]).is_ok() {
+                    return Verdict::Sound;
+                }
+            }
             Some(Err(error)) => {
                 if !self.has_failed() {
                     self.home.passes_trial();
@@ -152,7 +164,7 @@ impl Spilled {
             }
             None => self.note_hang(),
         }
-        false
+        Verdict::Bad
     }
 
     pub(crate) fn note_hang(self: &Arc<Self>) {
@@ -185,7 +197,16 @@ impl Spilled {
     }
 
     fn load(self: &Arc<Self>, index: usize, buffer: &mut Buffer) -> Result<(), ReadError> {
-        let (mut pauses, mut disk_error) = (READ_AGAIN_AFTER.into_iter(), None);
+        self.load_with(index, buffer, &READ_AGAIN_AFTER)
+    }
+
+    fn load_with(
+        self: &Arc<Self>,
+        index: usize,
+        buffer: &mut Buffer,
+        pauses: &[Duration],
+    ) -> Result<(), ReadError> {
+        let (mut pauses, mut disk_error) = (pauses.iter().copied(), None);
         let began = awake_time();
         while !self.is_damaged() {
             match self.read_once(index, buffer) {

@@ -45,7 +45,7 @@ pub(crate) struct Mail {
     followed: BTreeMap<(WorkerId, u32), bool>,
     /// How much mail this node has had of each peer's, for as long as more can come. Absent if it does not count.
     received: Option<Table<NodeId, u64>>,
-    /// By expelled node and deputy, how long this node has waited for the rest of that mail.
+    /// By expelled node and deputy, how long this node has heard nothing from that deputy.
     deputies: BTreeMap<(NodeId, NodeId), Duration>,
 }
 
@@ -207,6 +207,13 @@ impl Mail {
         let count = self.deputies.len();
         self.deputies.retain(|&(from, deputy), waited| is_awaited(from, deputy, waited));
         self.deputies.len() < count
+    }
+
+    /// Anything counts, since a deputy's forwards may be far down its link.
+    #[inline]
+    pub fn note_word_from(&mut self, peer: NodeId) {
+        let waits = self.deputies.iter_mut().filter(|((_, deputy), _)| *deputy == peer);
+        waits.for_each(|(_, waited)| *waited = Duration::ZERO);
     }
 
     pub fn awaits_deputies(&self) -> bool {

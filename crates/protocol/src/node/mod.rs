@@ -187,6 +187,7 @@ impl Node {
             return Err(message);
         }
         if is_member || (matches!(message, Message::Parcel(_)) && self.cx.has(Flaw::NoCutOff)) {
+            self.mail.note_word_from(from);
             self.route_message(from, view, message);
             self.route_signals();
         }

@@ -271,6 +271,30 @@ fn mail_is_safe_in_time_though_the_first_deputy_is_slow() {
 }
 
 #[test]
+fn a_receiver_waits_for_a_deputy_for_as_long_as_its_forwards_are_arriving() {
+    let (mut hosts, mut on_the_wire) = (Hosts::new(4), Vec::new());
+    hosts.paused.insert(1);
+    (0..80).for_each(|_| hosts.send(0, 1, &[], vec![0; 1000]));
+    assert_eq!(hosts.secure(0, 1, seconds(3)), Some(Ok(Outcome::Nothing)));
+    hosts.stalled.insert((2, 1));
+    hosts.kill(0, 3);
+    hosts.paused.remove(&1);
+    // Two come each second, so they take longer than `expel_after`.
+    for _ in 0..100 {
+        on_the_wire.extend(hosts.write(2, 1));
+        let mut arrived = 0;
+        while let Some((_, length)) = wire::decode(&on_the_wire[arrived..]).unwrap()
+            && arrived < 1000
+        {
+            arrived += length;
+        }
+        hosts.read(2, 1, on_the_wire.drain(..arrived).as_slice()).unwrap();
+        hosts.run(seconds(1) / 2);
+    }
+    assert_eq!(hosts.delivered(1), 80);
+}
+
+#[test]
 fn a_body_is_given_up_for_a_put_only_if_its_host_is_silent_and_a_put_could_succeed() {
     for (count, copies, is_paused) in
         [(3, 2, true), (3, 2, false), (2, 2, true), (3, 1, true), (3, 3, true)]

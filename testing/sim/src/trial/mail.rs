@@ -1,11 +1,46 @@
-//! A host that dies while its mail waits for a silent receiver, or for a put.
+//! A host that dies while its mail waits for a silent receiver, or for a put. And bodies that wait in line.
 
 use std::time::Duration;
 
 use super::{Trial, faults::Fault};
-use crate::{oracle::Verdict, seconds_between};
+use crate::{
+    oracle::{Verdict, Worker, ensure},
+    seconds_between,
+};
 
 impl Trial {
+    /// A body may wait for as long as others are unread. So the workers read theirs, and each time that they
+    /// have, the line must be shorter.
+    pub(super) fn read_long_bodies(&mut self) -> Verdict {
+        let mut waiting = self.bodies_in_line();
+        while waiting > 0 {
+            let workers = self.oracle.workers.iter().map(|(id, worker)| (*id, worker.machine));
+            for actor in Vec::from_iter(workers) {
+                self.read_mail(actor)?;
+                while let Some(&body) = self.worker(actor.0).handles.iter().find(|it| it.is_body) {
+                    self.drop(actor, body)?;
+                }
+            }
+            self.wait_for_calm(self.cluster.now)?;
+            let before = std::mem::replace(&mut waiting, self.bodies_in_line());
+            ensure!(
+                waiting < before,
+                Progress,
+                "{waiting} bodies wait, though all others were read"
+            );
+        }
+        Ok(())
+    }
+
+    fn bodies_in_line(&self) -> usize {
+        let count = |(id, worker): (_, &Worker)| {
+            let node = self.cluster.node(worker.machine);
+            let is_in_line = |call: &&_| node.is_some_and(|it| it.is_body_in_line(id, **call));
+            worker.calls.keys().filter(is_in_line).count()
+        };
+        self.oracle.workers.iter().map(|(id, worker)| count((*id, worker))).sum()
+    }
+
     pub(super) fn die_with_mail(&mut self) -> Verdict {
         let mut machines = Vec::from_iter(0..self.shape.machines);
         self.rng.shuffle(&mut machines);

@@ -444,6 +444,7 @@ impl Trial {
     /// Waits until the faults are over and the cluster has had its 15 s.
     fn heal(&mut self) -> Verdict {
         self.wait_for_calm(self.cluster.now)?;
+        self.read_long_bodies()?;
         self.give_up_for_want_of_room()?;
         self.oracle.check_healed(&self.cluster)?;
         self.oracle.check_covered(&self.cluster)?;

@@ -35,4 +35,6 @@ Doubting most neighbours still counts, but for those that the beats miss too, si
 | Replace a deputy when the unsafe mail is too old. | Not built. The next starts from nothing, so with a large backlog, or a slow link of the sender's own, none would ever catch up. |
 | Feed a second beside it while the unsafe mail is 1.75 s old. | Chosen. It needs no new state, since the one that has less is released as before. |
 
+The second deputy also hid the flaw `SilentDeputy` from 5,000 seeds, since it goes round a silent first one too. That flaw now leaves out both rules.
+
 In the scene of [6003](../bugs/6003-mail-goes-to-a-slow-deputy.md), 135 messages of 135 now arrive, where 60 to 90 did.

@@ -213,7 +213,8 @@ impl Host {
         };
         let best = best_but(None);
         let is_late = best.is_some_and(|it| given(it).is_some())
-            && mail.age_after(mail.safe()) >= HASTEN_AFTER;
+            && mail.age_after(mail.safe()) >= HASTEN_AFTER
+            && !self.settings.has(Flaw::SilentDeputy);
         Vec::from_iter(best.into_iter().chain(is_late.then(|| best_but(best)).flatten()))
     }
 

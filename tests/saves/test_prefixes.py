@@ -2,11 +2,16 @@
 
 import contextlib
 import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import WrongAnswer, demand, eventually
+from support.faults import paused
 
 
 @pytest.fixture
@@ -146,3 +151,47 @@ def test_a_whole_save_does_not_excuse_damage_to_another_runs_prefix(job, tmp_pat
     air.save(folder)
     with contextlib.suppress(moorings.Refused):
         demand("ocean/day" in (names := job().load(folder)), names)
+
+
+LOAD_WITH_FEW_FILES = """
+import resource, sys, moorings
+with moorings.connect(sys.argv[1]) as worker:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
+    print(len(worker.load(sys.argv[2])))
+"""
+
+
+@pytest.mark.slow
+def test_a_load_may_take_from_more_saves_than_it_may_open_files(job, start, tmp_path):
+    members, folder = job(), tmp_path / "saves"
+    for index in range(105):
+        members.publish(f"member-{index}/state", index)
+        members.save(folder, f"member-{index}/")
+    address = start(1, copies=1, memory="64MiB").nodes[0].address
+    words = [sys.executable, "-c", LOAD_WITH_FEW_FILES, address, folder]
+    assert subprocess.check_output(words, text=True) == "105\n"
+
+
+@pytest.mark.slow
+def test_a_load_starts_again_if_a_save_that_it_could_not_lock_is_replaced(
+    job, start, connect, tmp_path
+):
+    def save(index, state):
+        members.publish(f"member-{index}/state", state)
+        members.save(folder, f"member-{index}/")
+
+    def locks():
+        return [it for it in psutil.Process().open_files() if it.path.startswith(str(folder))]
+
+    members, folder = job(), tmp_path / "saves"
+    for index in range(66):
+        save(index, "old")
+    here, backup = start(2, memory="64MiB", expel_after=120).nodes
+    loader = connect(here)
+    with ThreadPoolExecutor(1) as pool:
+        with paused(backup.pid):
+            load = pool.submit(loader.load, folder)
+            eventually(lambda: len(locks()) >= 64, 60)
+            save(0, "new")
+        assert len(load.result()) == 66
+    assert loader.lookup("member-0/state") == "new" and not (folder / "save-000001").exists()

@@ -22,6 +22,9 @@ use super::{
     scribe::{Object, Payload, Task},
 };
 
+/// Each lock takes an open file, so a load locks only so many of a directory's newest saves.
+const MOST_LOCKS: usize = 64;
+
 /// Who may be looking at the names.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Readers {
@@ -32,7 +35,23 @@ pub(super) enum Readers {
 }
 
 pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Result<Saved> {
-    let Source { family, home, beside, _locks } = open(employer, directory)?;
+    loop {
+        let source = open(employer, directory)?;
+        match load_from(employer, directory, &source, readers) {
+            // A newer save has replaced one that was not locked.
+            Err(_) if source.has_lost_an_unlocked_save() => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+fn load_from(
+    employer: &Worker,
+    directory: &Path,
+    source: &Source,
+    readers: Readers,
+) -> Result<Saved> {
+    let Source { family, home, beside, _locks } = source;
     let selection = family.select()?;
     let mut doubts = family.in_doubt(&selection);
     // A job goes on from the newest save, as the release that wrote version 1 did.
@@ -67,13 +86,13 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     for set in sets_of(&all, held) {
         employer.publish_together(set, by, UNTIL_CLOSED)?;
     }
-    let visit = match (&beside, &family.saves[..]) {
+    let visit = match (beside, &family.saves[..]) {
         (Some((others, is_aside)), [picked]) => {
-            records::visit_for(employer, picked, *is_aside, others, &home)?
+            records::visit_for(employer, picked, *is_aside, others, home)?
         }
-        _ => memory::visit(&family, &fingerprint_of(&home)),
+        _ => memory::visit(family, &fingerprint_of(home)),
     };
-    records::remember_load(employer, &selection, &home)?;
+    records::remember_load(employer, &selection, home)?;
     marks::remember(employer, &visit)?;
     selection.remarks.iter().for_each(|it| remark(it));
     loaded.names.extend(all.iter().map(|it| it.name.clone()));
@@ -118,6 +137,12 @@ struct Source {
     _locks: Vec<Lock>,
 }
 
+impl Source {
+    fn has_lost_an_unlocked_save(&self) -> bool {
+        self.family.saves.iter().rev().skip(MOST_LOCKS).any(|it| !it.path.exists())
+    }
+}
+
 /// The directory's saves, or the directory itself if it is one.
 fn open(employer: &Worker, directory: &Path) -> Result<Source> {
     loop {
@@ -139,7 +164,8 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
             let family = read_family(&[(0, directory.into())]);
             return Ok(Source { family, home: parent.into(), beside, _locks });
         }
-        let _locks = listing.saves.iter().filter_map(|(_, save)| Lock::to_read(save)).collect();
+        let newest = listing.saves.iter().rev().take(MOST_LOCKS);
+        let _locks = newest.filter_map(|(_, save)| Lock::to_read(save)).collect();
         let family = read_family(&listing.saves);
         if Listing::of(directory)?.saves == listing.saves {
             for (_, path) in &listing.aside {

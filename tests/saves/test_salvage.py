@@ -3,11 +3,13 @@
 import contextlib
 import glob
 import json
+import math
 import os
 import re
 import shutil
 import signal
 import subprocess
+import threading
 
 import numpy as np
 import psutil
@@ -151,6 +153,34 @@ def test_values_need_no_room_and_may_be_spilled(start, connect, folder, load, tm
     salvage(folder, small)
     for seed, handle in enumerate(load(folder).lookup("fields")):
         assert np.array_equal(handle.fetch(), noise(sizes[seed], seed))
+
+
+@pytest.mark.slow
+def test_a_store_whose_disk_hangs_is_asked_last(start, connect, folder, load, tmp_path):
+    cluster, faulty = start(1, memory=64 * MB, restart_arbiter=False), disk.Disk(tmp_path / "spill")
+    words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={cluster.directory}/sick.sock"]
+    words += [f"--join={cluster.join}", f"--secret-file={cluster.secret_file}", "--memory=8MiB"]
+    threading.Thread(target=faulty.serve, daemon=True).start()
+    words += [f"--spill-directory={faulty.directory}"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=faulty.enter) as sick:
+        try:
+            assert sick.stdout.readline()
+            with moorings.connect(f"{cluster.directory}/sick.sock") as worker:
+                for day in range(40):
+                    worker.publish(f"day/{day}", worker.put(noise(MB, day)))
+                await_stats(worker, under_replicated=0)
+            assert len(connect(cluster.nodes[0]).published()) == 40
+            cluster.arbiter.kill()
+            faulty.delay_s = lambda: math.inf
+            # A wait for each value on that disk would take 160 s.
+            words = [MOORINGS, "salvage", folder, "--node", f"{cluster.directory}/sick.sock"]
+            subprocess.run(words, check=True, timeout=80)
+        finally:
+            sick.kill()
+            faulty.delay_s = lambda: 0
+    worker = load(folder)
+    for day in range(40):
+        assert np.array_equal(worker.lookup(f"day/{day}").fetch(), noise(MB, day))
 
 
 def test_a_damaged_last_copy_is_not_saved(start, connect, folder, tmp_path):

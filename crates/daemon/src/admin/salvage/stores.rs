@@ -1,12 +1,19 @@
 //! Reading a value's bytes by its id, from whichever store has them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use moorings_protocol::{Body, ValueId, View};
 use moorings_transport::{OpenStore, Transport};
 
 /// How often a store is asked for the same bytes, if its connection breaks.
 const TRIES: usize = 2;
+
+/// A store that has taken so long over one read, as for a disk that hangs, is asked after the others.
+const SLOW: Duration = Duration::from_secs(1);
 
 pub struct Stores<'a> {
     transport: &'a Transport,
@@ -17,6 +24,8 @@ pub struct Stores<'a> {
     answering: BTreeMap<String, Option<OpenStore>>,
     /// The one that gave the last bytes, and of which value.
     last: Option<(ValueId, String)>,
+    /// How long each took, the last time that it was [`SLOW`].
+    slow: BTreeMap<String, Duration>,
     pub silent: Vec<String>,
 }
 
@@ -24,7 +33,15 @@ impl<'a> Stores<'a> {
     pub fn new(transport: &'a Transport, view: Arc<View>) -> Self {
         let own = transport.local_addr().to_string();
         let answering = [(own.clone(), None)].into();
-        Self { transport, view, own, answering, last: None, silent: Vec::new() }
+        Self {
+            transport,
+            view,
+            own,
+            answering,
+            last: None,
+            slow: BTreeMap::new(),
+            silent: Vec::new(),
+        }
     }
 
     /// A node has answered from there.
@@ -39,8 +56,17 @@ impl<'a> Stores<'a> {
         let keepers = keepers.filter_map(|it| Some(&self.view.profile_of(*it)?.address));
         let likely = Vec::from_iter(last.iter().chain([&self.own]).chain(keepers).cloned());
         let mut bytes = vec![0; len as usize];
-        let mut ask = |stores: &mut Self, addresses: Vec<String>| {
-            addresses.into_iter().find(|it| stores.pull(it, value, offset, &mut bytes))
+        let mut ask = |stores: &mut Self, mut addresses: Vec<String>| {
+            addresses.sort_by_key(|it| stores.slow.get(it).copied());
+            let mut asked = BTreeSet::new();
+            addresses.into_iter().filter(|it| asked.insert(it.clone())).find(|address| {
+                let began = Instant::now();
+                let has_them = stores.pull(address, value, offset, &mut bytes);
+                stores.slow.extend(
+                    Some(began.elapsed()).filter(|it| *it >= SLOW).map(|it| (address.clone(), it)),
+                );
+                has_them
+            })
         };
         let source = ask(self, likely.clone()).or_else(|| {
             let others = self.answering.keys().filter(|it| !likely.contains(it)).cloned().collect();

@@ -7,6 +7,7 @@
 //! `docs/internals/protocol.md` gives the rules.
 
 mod lingering;
+mod pace;
 mod progress;
 mod publications;
 mod set;

@@ -13,6 +13,7 @@ use std::{
 use super::{
     Action, Failure, Proposal, Reply, Transaction, Verdict,
     lingering::{self, Lingering},
+    pace::Pace,
     progress::Progress,
     set,
 };
@@ -61,9 +62,12 @@ pub struct Publications {
     /// The discards that the last sweep found. What the next finds too has been held up.
     lately_discarded: BTreeSet<TicketId>,
     next_sweep: Time,
-    /// What streams have discarded for this node, and when it may next end those.
-    spent: Vec<TicketId>,
+    /// Those that it has yet to end. It takes the last first, and so meets their own node half way.
+    swept: Vec<TicketId>,
+    /// What streams have discarded for this node, and when it may next end some of either kind.
+    spent: VecDeque<TicketId>,
     next_ending: Time,
+    pace: Pace,
     verdicts: VecDeque<(ChangeId, Verdict)>,
     /// The same for the changes to streams.
     answers: VecDeque<(ChangeId, Result<Answer, Failure>)>,
@@ -97,7 +101,9 @@ impl Publications {
             ending: BTreeSet::new(),
             lately_discarded: BTreeSet::new(),
             next_sweep: Time::ZERO,
-            spent: Vec::new(),
+            swept: Vec::new(),
+            spent: VecDeque::new(),
+            pace: Pace::default(),
             next_ending: Time::ZERO,
             verdicts: VecDeque::new(),
             answers: VecDeque::new(),
@@ -224,7 +230,7 @@ impl Publications {
             HostEvent::Effect(table::Effect::Published(Effect::Discarded(id, by)))
                 if host.node().is_some_and(|node| node.id() == by) =>
             {
-                self.spent.push(id);
+                self.spent.push_back(id);
             }
             // Its node would otherwise hear only with the feed's next round.
             HostEvent::Effect(table::Effect::Published(Effect::Answered(party, Some(by)))) => {
@@ -259,17 +265,16 @@ impl Publications {
         while let Some(number) = self.lingering.take_due(now) {
             self.act(number, host);
         }
-        if !self.spent.is_empty() && self.next_ending <= now {
-            self.next_ending = now + END_ITEMS_EVERY;
-            take(&mut self.spent).into_iter().for_each(|id| self.end(id, host, now));
-        }
         if self.next_sweep(host).is_some_and(|at| at <= now) {
             self.sweep(host, now);
+        }
+        if self.has_some_to_end() && self.next_ending <= now {
+            self.end_some(host, now);
         }
     }
 
     pub fn next_timer(&self, host: &Host) -> Option<Time> {
-        let ending = (!self.spent.is_empty()).then_some(self.next_ending);
+        let ending = self.has_some_to_end().then_some(self.next_ending);
         [self.lingering.next_timer(), self.next_sweep(host), ending].into_iter().flatten().min()
     }
 
@@ -283,7 +288,7 @@ impl Publications {
 
     /// Whether every transaction has ended.
     pub fn is_idle(&self) -> bool {
-        self.jobs.is_empty() && self.spent.is_empty()
+        self.jobs.is_empty() && !self.has_some_to_end()
     }
 
     /// The last of a set to be ready submits the commit of them all.
@@ -327,25 +332,39 @@ impl Publications {
         (is_first && host.table()?.published.discards().next().is_some()).then_some(self.next_sweep)
     }
 
-    fn sweep(&mut self, host: &mut Host, now: Time) {
+    fn sweep(&mut self, host: &Host, now: Time) {
         let found: BTreeSet<_> = host.table().iter().flat_map(|t| t.published.discards()).collect();
-        for id in &take(&mut self.lately_discarded) & &found {
-            self.end(id, host, now);
-        }
+        self.swept = self.lately_discarded.intersection(&found).copied().collect();
         (self.lately_discarded, self.next_sweep) = (found, now + SWEEP_EVERY);
     }
 
-    fn end(&mut self, id: TicketId, host: &mut Host, now: Time) {
-        let Some(table) = host.table() else { return };
-        let Some((name, ticket)) = table.published.discard(id) else { return };
-        if self.ending.insert(id) {
-            let job =
-                Transaction::ending(name.clone(), ticket.clone(), table.index, &self.settings);
-            let number = self.add(job, false);
-            if !self.lingering.put_off(number, name, now) {
-                self.act(number, host);
+    fn has_some_to_end(&self) -> bool {
+        !self.spent.is_empty() || !self.swept.is_empty()
+    }
+
+    fn end_some(&mut self, host: &mut Host, now: Time) {
+        self.next_ending = now + END_ITEMS_EVERY;
+        self.pace.forget_old_jobs(now, |number| !self.jobs.contains_key(&number));
+        while self.pace.has_room()
+            && let Some(id) = self.spent.pop_front().or_else(|| self.swept.pop())
+        {
+            if let Some((number, groups)) = self.end(id, host, now) {
+                self.pace.note_job(number, now, groups);
             }
         }
+    }
+
+    /// Gives the job's number and how many groups it must ask, if it has begun one.
+    fn end(&mut self, id: TicketId, host: &mut Host, now: Time) -> Option<(u64, usize)> {
+        let table = host.table()?;
+        let (name, ticket) = table.published.discard(id).filter(|_| self.ending.insert(id))?;
+        let groups = ticket.groups.len();
+        let job = Transaction::ending(name.clone(), ticket.clone(), table.index, &self.settings);
+        let number = self.add(job, false);
+        if !self.lingering.put_off(number, name, now) {
+            self.act(number, host);
+        }
+        Some((number, groups))
     }
 
     fn add(&mut self, transaction: Transaction, has_caller: bool) -> u64 {

@@ -267,3 +267,35 @@ fn an_item_that_ends_with_its_first_cursor_is_missed_by_its_keepers() {
         (0..4).for_each(|seed| _ = queue_under_faults(settings, seed));
     });
 }
+
+#[test]
+fn a_long_stream_that_is_unpublished_is_ended_a_slice_at_a_time() {
+    const ITEMS: u64 = 6000;
+    let mut hosts = Hosts::with(3, &Settings { copies: 1, ..Settings::default() });
+    let handles = Vec::from_iter((0..3).map(|index| hosts.put(index)));
+    (1..3).for_each(|index| hosts.send(index, 0, &[handles[index]], Vec::new()));
+    hosts.run(seconds(1));
+    let mut calls = 0;
+    let mut ask_all = |hosts: &mut Hosts, request: Ask, handles: &[Handle]| {
+        for party in 0..ITEMS {
+            let Station { host, publications, streaming, .. } = &mut hosts.all[0];
+            let call = Call::Ask { party, request: request.clone(), handles: handles.into() };
+            calls += 1;
+            streaming.call((host, publications), (worker(0), CallId(calls)), call).unwrap();
+        }
+        hosts.run(seconds(3));
+    };
+    let terms = Terms { keep: ITEMS as u32, cursors: vec!["x".into()], ..Terms::default() };
+    ask_all(&mut hosts, Ask::OpenWriter { name: "s".into(), terms, is_named: false }, &[]);
+    ask_all(&mut hosts, Ask::Append { object: Object::Value(handles[0]), step: None }, &handles);
+
+    let tickets = |hosts: &Hosts| hosts.all[1].host.kept_tickets().len();
+    let (mut left, mut most_at_once) = (tickets(&hosts), 0);
+    assert_eq!(left, ITEMS as usize);
+    hosts.change(0, "s", None);
+    hosts.run_watching(seconds(3), |hosts| {
+        most_at_once = most_at_once.max(std::mem::replace(&mut left, tickets(hosts)) - left);
+    });
+    assert!(most_at_once <= 3000, "{most_at_once} were ended at once");
+    assert_eq!((left, hosts.log.table.published.discards().count()), (0, 0));
+}

@@ -3,6 +3,7 @@
 mod play;
 mod recoveries;
 mod sizes;
+mod work;
 
 use moorings_protocol::{
     Change, ClusterId, NodeId, Profile, Settings,

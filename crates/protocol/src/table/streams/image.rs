@@ -54,13 +54,16 @@ impl Stream {
             cursor.state = has_state.then(|| objects.next()).flatten();
             for &Attempted { place, attempts, missed } in again {
                 cursor.returned.insert(place, History { attempts, missed });
+                stream.items.entry(place).and_modify(|item| item.owed += 1);
             }
-            for (place, item) in &mut stream.items {
-                let is_owed = cursor.owes(*place);
-                item.owed += u32::from(is_owed);
-                cursor.lag += u64::from(is_owed);
-            }
+            let fresh = image.items.len() - image.items.partition_point(|it| it.place < *next);
+            cursor.lag = (fresh + again.len()) as u64;
             stream.cursors.insert(name.clone(), cursor);
+        }
+        let mut nexts = Vec::from_iter(image.cursors.iter().map(|it| it.next));
+        nexts.sort_unstable();
+        for (place, item) in &mut stream.items {
+            item.owed += nexts.partition_point(|next| next <= place) as u32;
         }
         image.items.iter().for_each(|item| stream.review(item.place, change));
         stream

@@ -170,10 +170,21 @@ impl Stream {
         }
     }
 
-    /// Gives each that waits an item, or else the news that no more will come.
-    pub(super) fn serve_readers(&mut self, change: &mut Change) {
+    /// The next item's place, and how the writers have gone, if all have.
+    pub(super) fn what_all_readers_await(&self) -> (u64, Ending) {
+        (self.next_place, if self.writers.is_empty() { self.ending } else { Ending::NotYet })
+    }
+
+    /// Gives each that waits an item, or else the news that no more will come. With no news for all, a
+    /// request can only have helped its own cursor's readers, or the plot that has just got in line.
+    pub(super) fn serve_readers(
+        &mut self,
+        is_for_all: bool,
+        own: Option<&str>,
+        change: &mut Change,
+    ) {
+        let (_, ending) = self.what_all_readers_await();
         let Self { items, readers, .. } = self;
-        let ending = if self.writers.is_empty() { self.ending } else { Ending::NotYet };
         let last_word = |reader: &Reader| match ending {
             Ending::Ended => Some(Answer::End),
             Ending::Died if reader.told != self.openings => Some(Answer::WriterDied(self.openings)),
@@ -185,7 +196,11 @@ impl Stream {
             answer.is_some()
         };
         const OPEN: &str = "only an open reader waits";
-        for cursor in self.cursors.values_mut() {
+        let (all, own) = match own {
+            _ if is_for_all => (Some(self.cursors.values_mut()), None),
+            own => (None, own.and_then(|name| self.cursors.get_mut(name))),
+        };
+        for cursor in all.into_iter().flatten().chain(own) {
             while let Some(&party) = cursor.waiting.front()
                 && let Some((place, history)) =
                     cursor.lend(|next| items.range(next..).next().map(|(place, _)| *place))
@@ -207,7 +222,9 @@ impl Stream {
                 });
             }
         }
-        self.waiting_plots.retain(|party| {
+        let first = if is_for_all { 0 } else { self.waiting_plots.len().saturating_sub(1) };
+        let mut plots = self.waiting_plots.split_off(first);
+        plots.retain(|party| {
             let reader = readers.get_mut(party).expect(OPEN);
             let answer = match items.range_mut(reader.next..).next_back() {
                 Some((&place, item)) => {
@@ -219,6 +236,7 @@ impl Stream {
             };
             !tell(*party, reader, answer)
         });
+        self.waiting_plots.append(&mut plots);
     }
 }
 

@@ -125,6 +125,8 @@ impl Stream {
         ticket: &mut Option<PublishedTicket>,
         change: &mut Change,
     ) -> Answer {
+        let before = self.what_all_readers_await();
+        let cursor = self.readers.get(&party).and_then(|reader| reader.cursor.clone());
         let outcome = match *request {
             Request::OpenWriter { ref terms, .. } => self.open_writer(party, terms, change),
             Request::OpenReader { ref cursor, hold, .. } => self.open_reader(party, cursor, hold),
@@ -142,7 +144,7 @@ impl Stream {
             Request::RemoveCursor { ref cursor, .. } => self.remove_cursor(cursor, change),
         };
         self.admit_offers(change);
-        self.serve_readers(change);
+        self.serve_readers(before != self.what_all_readers_await(), cursor.as_deref(), change);
         match outcome {
             Ok(Answer::Waiting) => {
                 // It has its answer in this one.
@@ -155,6 +157,7 @@ impl Stream {
 
     /// Each new one starts at the oldest item. If the stream has lacked a cursor, it is told of all before that.
     pub(super) fn make_cursors(&mut self, names: &[String]) -> Result<(), Refusal> {
+        let before = self.cursors.len();
         let new = names.iter().filter(|name| !self.cursors.contains_key(*name));
         if self.cursors.len() + new.count() > MAX_CURSORS {
             return Err(Refusal::TooManyCursors);
@@ -164,8 +167,10 @@ impl Stream {
         for name in names {
             if !self.cursors.contains_key(name) {
                 self.cursors.insert(name.clone(), Cursor::at(oldest, self.items.len() as u64));
-                self.items.values_mut().for_each(|item| item.owed += 1);
             }
+        }
+        if let made @ 1.. = (self.cursors.len() - before) as u32 {
+            self.items.values_mut().for_each(|item| item.owed += made);
         }
         Ok(())
     }

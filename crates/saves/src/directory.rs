@@ -104,8 +104,8 @@ impl Listing {
     pub fn check_has_no_salvage(&self, directory: &Path) -> Result<()> {
         self.salvaged.first().map_or(Ok(()), |path| {
             Err(refused(format!(
-                "nothing is loaded from {}, since a job that could not be saved has left {}. \
-                 That may lack the job's latest changes, or some names; load it by its own path to \
+                "nothing is loaded from {}, since a salvage has left {}. \
+                 That may lack the run's latest changes, or some names; load it by its own path to \
                  check. To go on from it, rename it to {}. To go on without it, remove it",
                 directory.display(),
                 path.display(),

@@ -6,7 +6,8 @@ import subprocess
 import psutil
 import pytest
 
-from support import MOORINGS, command, eventually, is_gone
+from launching.test_run import descendants, launched, python
+from support import MOORINGS, command, eventually, is_gone, leave_out
 from support.checkpointed_jobs import Job, SteeredJob, saved_day
 from support.network import isolated, shell
 from support.toolchain import need
@@ -102,3 +103,68 @@ def test_it_gives_way_to_the_last_if_they_have_changed(a, folder):
         eventually(lambda: is_gone(saver.pid), 60)
     said = command("save", "--as-checkpoint", f"--node={a.address}", folder).stderr
     assert days_in(folder) == [2] and not said
+
+
+def test_a_killed_save_on_the_same_host_holds_no_other_up(a, folder):
+    """It would be watched for 20 s, and the launcher kills early saves itself."""
+    with early_save_of_day_1(a, folder, 600) as early:
+        (saver,) = psutil.Process(early.pid).children()
+        saver.kill()
+        eventually(lambda: is_gone(saver.pid), 60)
+    trace = ["strace", "-f", "--seccomp-bpf", "-etrace=flock"]
+    words = [*trace, MOORINGS, "load", "--as-checkpoint", f"--node={a.address}", folder]
+    said = subprocess.run(words, capture_output=True, text=True, check=True).stderr
+    assert said.count("LOCK_EX") == 1, said
+
+
+TILES = """
+import os, sys, numpy as np, moorings
+for number, node in enumerate(os.environ["MOORINGS_NODES"].split(":")):
+    worker = moorings.connect(node)
+    worker.publish(f"tiles-{number}", [worker.put(np.full(1 << 13, number)) for _ in range(20)])
+print("ready", flush=True)
+sys.stdin.read()
+"""
+
+
+@contextlib.contextmanager
+def job_with_tiles(folder, hosts):
+    """Gives the launcher and its last node. No host is expelled, so a wait for that never ends."""
+    words = f"--hosts={hosts}", "--memory=64MiB", "--expel-after=3000", f"--checkpoint={folder}"
+    with launched(*words, *python(TILES)) as launcher:
+        assert launcher.stdout.readline(), launcher.stderr.read()
+        name = f"node-{hosts - 1}.sock"
+        yield launcher, next(it for it in descendants(launcher) if name in " ".join(it.cmdline()))
+
+
+def assert_has_every_tile(worker, folder, hosts):
+    assert [it.name for it in folder.glob("*-*")] == ["save-000001"]
+    for number, name in zip(range(hosts), worker.load(folder), strict=True):
+        assert [int(it.fetch().sum()) for it in worker.lookup(name)] == [number << 13] * 20
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_a_share_moves_as_soon_as_its_host_is_silent(a, folder, hosts):
+    need("strace")
+    with job_with_tiles(folder, hosts) as (launcher, node):
+        # Its scribe stops as it is about to write, and so has a share when the host falls silent.
+        words = ["strace", "-f", "-o/dev/null", "-etrace=/^mkdir", "-einject=/^mkdir:signal=STOP"]
+        with subprocess.Popen([*words, f"-p{node.pid}"], stderr=subprocess.PIPE) as tracer:
+            try:
+                if b"not permitted" in tracer.stderr.readline():
+                    leave_out("needs the right to trace a process")
+                launcher.stdin.close()
+                eventually(lambda: len(list(folder.glob("partial-*/n*"))) == hosts, 60)
+                for process in (scribes := node.children()):
+                    process.suspend()
+            finally:
+                tracer.kill()
+        node.suspend()
+        try:
+            assert launcher.wait(90) == 0
+        finally:
+            for process in scribes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+        assert "is silent, so other hosts take its share" in launcher.stderr.read()
+    assert_has_every_tile(a, folder, hosts)

@@ -123,6 +123,8 @@ pub enum Operation {
     Scribes {
         employer: WorkerId,
     },
+    /// The keepers that this node takes for silent, whether or not they have been expelled. It waits for none.
+    Silent,
 }
 
 /// The hosts that have started a scribe, which is a worker that writes or reads their share of a save.

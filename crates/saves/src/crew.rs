@@ -27,6 +27,8 @@ use super::{
 const GREETINGS_WITHIN: Duration = Duration::from_secs(15);
 const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_millis(50);
 
+const LOOK_FOR_SILENCE_EVERY: Duration = Duration::from_millis(500);
+
 /// A scribe with a task is stuck once it has got nowhere for so long.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 
@@ -77,6 +79,8 @@ pub(super) struct Crew<'a> {
     lost: mpsc::Receiver<NodeId>,
     /// All that it has been asked to put.
     put_bytes: u64,
+    /// When it may next ask which hosts are silent.
+    look_at: Duration,
 }
 
 struct Scribe {
@@ -129,14 +133,15 @@ impl<'a> Crew<'a> {
             serde_json::from_str(&answer).map_err(|_| nonsense("the list of scribes"))?;
         let (mut awaited, (loss, lost)) = (BTreeMap::from_iter(hosts), mpsc::channel());
         let keepers = keepers.into_iter().collect();
-        let mut crew = Self { employer, scribes: BTreeMap::new(), keepers, lost, put_bytes: 0 };
+        let (scribes, look_at) = (BTreeMap::new(), awake_time() + LOOK_FOR_SILENCE_EVERY);
+        let mut crew = Self { employer, scribes, keepers, lost, put_bytes: 0, look_at };
         let patience = Wait::at_most(GREETINGS_WITHIN);
         while !awaited.is_empty() && !patience.has_run_out() {
             let heard = crew.hear(Wait::at_most(LOOK_FOR_LOSSES_EVERY))?;
             let Some(Message { sender: id, body, .. }) = heard else {
                 // A scribe that has yet to greet can't be watched, but its host can.
-                let members = members(employer)?;
-                awaited.retain(|host, _| members.contains(&host.to_string()));
+                let (members, silent) = (members(employer)?, crew.silent_if_due());
+                awaited.retain(|it, _| members.contains(&it.to_string()) && !silent.contains(it));
                 continue;
             };
             if *body != *scribe::GREETING {
@@ -206,6 +211,10 @@ impl<'a> Crew<'a> {
                     report => done.extend(report?.inspect(|it| left -= it.places.len())),
                 }
             } else {
+                // A load may need every store, and no SIGKILL is near.
+                if if_stuck != IfStuck::Fail && self.put_bytes == 0 {
+                    undealt.extend(self.relieve_silent());
+                }
                 to_feed.extend(self.relieve_one(if_stuck)?);
             }
             for host in to_feed {
@@ -255,6 +264,29 @@ impl<'a> Crew<'a> {
             done.extend(self.run_some(IF_FULL_OR_DRAINED, items, round, &task_for)?);
         }
         Ok(done)
+    }
+
+    /// Takes back the shares of hosts that have fallen silent. Their expulsion would come too late for a job's save.
+    fn relieve_silent(&mut self) -> Vec<usize> {
+        let mut shares = Vec::new();
+        for host in self.silent_if_due() {
+            if self.scribes.len() > 1
+                && self.scribes.get(&host).is_some_and(|it| !it.tasks.is_empty())
+            {
+                remark(&format!("{host} is silent, so other hosts take its share"));
+                shares.extend(self.scribes.remove(&host).into_iter().flat_map(Scribe::into_share));
+            }
+        }
+        shares
+    }
+
+    fn silent_if_due(&mut self) -> Vec<NodeId> {
+        if awake_time() < self.look_at {
+            return Vec::new();
+        }
+        let silent = silent_hosts(self.employer);
+        self.look_at = awake_time() + LOOK_FOR_SILENCE_EVERY;
+        silent
     }
 
     /// Gives a stuck scribe's share to one that has finished its own, and says which that is. While
@@ -368,6 +400,12 @@ impl<'a> Crew<'a> {
 fn members(employer: &Worker) -> Result<BTreeSet<String>> {
     let answer = employer.operate(Operation::Members, UNTIL_CLOSED)?;
     serde_json::from_str(&answer).map_err(|_| nonsense("the list of members"))
+}
+
+/// A node that can't say knows of none.
+pub(super) fn silent_hosts(employer: &Worker) -> Vec<NodeId> {
+    let answer = employer.operate(Operation::Silent, UNTIL_CLOSED).unwrap_or_default();
+    serde_json::from_str(&answer).unwrap_or_default()
 }
 
 fn no_scribe() -> Error {

@@ -77,6 +77,7 @@ pub fn perform(
             Ok(text(Vec::from_iter(reach()?.view.members.keys().map(NodeId::to_string))))
         }
         Operation::Scribes { employer } => Ok(text(reach()?.start_scribes(employer))),
+        Operation::Silent => Ok(text(reach()?.silent())),
         Operation::Workers => reach()?.roll().map(text),
         Operation::List { limit } => reach()?.inventory(limit).map(text),
         Operation::ValuesAfter { nbytes, value } => reach()?.values_after(nbytes, &value).map(text),
@@ -407,6 +408,13 @@ impl<'a> Cluster<'a> {
     }
 
     /// A host that does not answer is left out, since any other can do its share.
+    fn silent(&self) -> Vec<NodeId> {
+        let others = Vec::from_iter(self.view.members.keys().copied().filter(|it| *it != self.me));
+        let counts = self.inbox.ask(|reply| Input::SoundOut(others.clone(), reply));
+        let silent = others.into_iter().zip(counts.unwrap_or_default()).filter(|it| it.1.is_none());
+        silent.map(|(node, _)| node).chain(self.view.absent.keys().copied()).collect()
+    }
+
     fn start_scribes(&self, employer: WorkerId) -> Scribes {
         let started = self.ask_all::<u64>(Question::Scribe(employer)).given.into_iter();
         let room =

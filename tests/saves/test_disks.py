@@ -350,3 +350,20 @@ def test_a_save_to_an_unshared_disk_is_refused_or_can_be_loaded(start, connect, 
             assert worker.load(disk / "saves") == ["tiles"]
         finally:
             added.kill()
+
+
+def test_a_first_try_gives_up_on_a_sync_that_hangs(a, tmp_path):
+    """The launcher gives it 90 s, and then tries another host."""
+    need("strace")
+    a.publish("day", 1)
+    (folder := tmp_path / "saves").mkdir()
+    disk = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=fsync"]
+    disk.append("-einject=fsync:delay_enter=600s")
+    save = [MOORINGS, "save", "--as-checkpoint", f"--node={a.address}", folder]
+    with subprocess.Popen([*disk, *save, "--longest-sync=1"], stderr=subprocess.PIPE) as first:
+        try:
+            assert b"a sync on this host has taken over 1s" in first.stderr.readline()
+        finally:
+            first.kill()
+    subprocess.run(save, check=True)
+    assert a.load(folder) == ["day"]

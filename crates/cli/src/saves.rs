@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use moorings_client::{self as client, Wait, Worker, WorkerId};
+use moorings_client::{self as client, Error, ErrorKind, Wait, Worker, WorkerId};
 use moorings_saves::{self as saves, Checkpoint, Occasion, Saved, Snapshot};
 use signal_hook::{
     consts::{SIGUSR1, SIGUSR2},
@@ -43,6 +43,9 @@ pub struct Save {
     /// The job's command may have crashed, so the save is set aside.
     #[arg(long, hide = true, requires = "as_checkpoint", conflicts_with = "early")]
     in_doubt: bool,
+    /// Another host could try, so this fails if one of its own syncs takes so many seconds.
+    #[arg(long, hide = true, requires = "as_checkpoint")]
+    longest_sync: Option<u64>,
     #[command(flatten)]
     node: NodeToAsk,
 }
@@ -67,7 +70,7 @@ pub struct Scribe {
 
 impl Save {
     pub fn run(self) -> Result<()> {
-        let Self { directory, prefix, as_checkpoint, early, in_doubt, node } = self;
+        let Self { directory, prefix, as_checkpoint, early, in_doubt, longest_sync, node } = self;
         let mut is_set_aside = false;
         let patience = if as_checkpoint { Wait::at_most(CONNECT_WITHIN) } else { Wait::FOREVER };
         let occasion = match (early, in_doubt) {
@@ -77,7 +80,16 @@ impl Save {
         };
         as_worker(&node, patience, |worker| {
             let outcome = if as_checkpoint {
-                saves::save_checkpoint(worker, &directory, occasion, Wait::FOREVER)?
+                let longest = longest_sync.map_or(Duration::MAX, Duration::from_secs);
+                let hangs = || saves::time_in_sync().is_some_and(|it| it > longest);
+                saves::save_checkpoint(worker, &directory, occasion, Wait::FOREVER.unless(&hangs))
+                    .map_err(|error| match error.kind {
+                    ErrorKind::Interrupted => Error::new(
+                        ErrorKind::NotSaved,
+                        format!("a sync on this host has taken over {longest:?}; check its disk"),
+                    ),
+                    _ => error,
+                })?
             } else {
                 Checkpoint::Saved(saves::save(worker, &directory, &prefix, Wait::FOREVER)?)
             };

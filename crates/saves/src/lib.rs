@@ -34,6 +34,7 @@ use std::{
     time::Duration,
 };
 
+pub use progress::time_in_sync;
 pub use salvage::{LastCopies, Salvaged, salvage, salvage_checkpoint};
 pub use scribe::work_as_scribe;
 

@@ -25,6 +25,12 @@ pub(super) fn is_syncing() -> bool {
         && awake_time().as_secs() < LAST_SYNC_BEGAN_S.load(Relaxed) + LONGEST_SYNC_S
 }
 
+/// For how long this process has begun no other sync, if it is in one.
+pub fn time_in_sync() -> Option<Duration> {
+    let began = Duration::from_secs(LAST_SYNC_BEGAN_S.load(Relaxed));
+    (SYNCS.load(Relaxed) > 0).then(|| awake_time().saturating_sub(began))
+}
+
 pub(super) fn note_step() {
     STEPS.fetch_add(1, Relaxed);
 }

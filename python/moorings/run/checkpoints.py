@@ -34,6 +34,9 @@ PATIENCE_SECONDS = 300
 LONGEST_PAUSE_SECONDS = 30
 LOOK_FOR_ABSENT_SECONDS = 2
 POLL_SECONDS = 0.02
+# A disk that hangs on one host must not keep the others from their turn. But it may be only slow,
+# so this is for the first try alone.
+IMPATIENT = "--longest-sync=90"
 
 # Tries "save" or "salvage", with any options, to a folder, and gives the exit code.
 Runner = Callable[[str, str], int]
@@ -89,7 +92,9 @@ class Checkpoint:
                     salvaged = run("salvage", self.folder)
                 if log == "in doubt" and salvaged == 0:
                     break  # A silent host may yet come back, but a doubt stays.
-                if (code := run(verb, self.folder)) in (0, SET_ASIDE):
+                is_impatient = tried == 0 and len(list(savers())) > 1
+                options = f" {IMPATIENT}" if is_impatient else ""
+                if (code := run(verb + options, self.folder)) in (0, SET_ASIDE):
                     break
         if code == SET_ASIDE and is_in_doubt:
             return

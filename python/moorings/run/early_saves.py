@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 
 from ..errors import Error
 from .channel import say
-from .checkpoints import POLL_SECONDS, SET_ASIDE, Saver, start_native
+from .checkpoints import IMPATIENT, POLL_SECONDS, SET_ASIDE, Saver, start_native
 from .signals import pause
 
 # Most commands end sooner, and LSF leaves 10 s in all.
@@ -57,7 +57,7 @@ class EarlySaves:
         if node := next(itertools.islice(nodes, self._failures, None), None):
             with contextlib.suppress(Error, OSError):  # It is tried again.
                 self._process = start_native(
-                    ["save", "--early"], node, self._folder, subprocess.PIPE
+                    ["save", "--early", IMPATIENT], node, self._folder, subprocess.PIPE
                 )
 
     def finish(self) -> None:

@@ -1,14 +1,18 @@
 """After a SIGTERM the SIGKILL is near, so a job's save waits for neither its command nor a host."""
 
 import contextlib
+import signal
 import subprocess
 
+import numpy as np
 import psutil
 import pytest
 
+import moorings
 from launching.test_run import descendants, launched, python
 from support import MOORINGS, command, eventually, is_gone, leave_out
 from support.checkpointed_jobs import Job, SteeredJob, saved_day
+from support.faults import paused
 from support.network import isolated, shell
 from support.toolchain import need
 
@@ -168,3 +172,28 @@ def test_a_share_moves_as_soon_as_its_host_is_silent(a, folder, hosts):
                     process.kill()
         assert "is silent, so other hosts take its share" in launcher.stderr.read()
     assert_has_every_tile(a, folder, hosts)
+
+
+def test_a_job_on_two_hosts_is_saved_though_one_is_silent(a, folder):
+    """No host can take its place, so nothing that it owns can be held."""
+    with job_with_tiles(folder, 2) as (launcher, node):
+        node.suspend()
+        launcher.terminate()
+        assert launcher.wait(90) == 128 + signal.SIGTERM
+    assert_has_every_tile(a, folder, 2)
+
+
+def test_so_it_is_while_its_command_hangs(folder):
+    with SteeredJob(folder) as job:
+        job.publish(1)
+        node = job.node(1)
+        with moorings.connect(next(it for it in node.cmdline() if it.endswith(".sock"))) as worker:
+            worker.publish("ocean", (2, [worker.put(np.full(1 << 15, 2))]))
+        with paused(node.pid):
+            job.warn()
+            job.await_saying("saved 1 name")
+        assert "writes them all" in job.said()
+        # It has not been declared dead, so the job can go on.
+        job.publish(3)
+        job.end()
+    assert days_in(folder) == [2, 3]

@@ -200,6 +200,9 @@ impl Porter {
                 refused("this is an arbiter, which has no workers; connect to a node"),
             ),
             Purpose::Salvage => salvage::serve(stream, &self.inbox, &self.log, &self.transport),
+            Purpose::ReadValues { without } => {
+                salvage::serve_values(stream, &without, &self.inbox, &self.transport)
+            }
             Purpose::BringIn { store, bytes } => {
                 self.store
                     .iter()

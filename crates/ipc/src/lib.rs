@@ -74,6 +74,8 @@ pub enum Purpose {
     Salvage,
     /// Bring in the pages of these bytes, if this is the store of [`Welcome::pager`]. The socket then closes.
     BringIn { store: u64, bytes: Range<u64> },
+    /// As for `Salvage`, but only to read values, and from none of these hosts. The answer is a `Result<(), Failure>`.
+    ReadValues { without: Vec<NodeId> },
 }
 
 /// What an operator, or `stats`, can ask of the cluster. Ids are given as the user wrote them.

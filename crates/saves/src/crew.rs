@@ -397,7 +397,7 @@ impl<'a> Crew<'a> {
     }
 }
 
-fn members(employer: &Worker) -> Result<BTreeSet<String>> {
+pub(super) fn members(employer: &Worker) -> Result<BTreeSet<String>> {
     let answer = employer.operate(Operation::Members, UNTIL_CLOSED)?;
     serde_json::from_str(&answer).map_err(|_| nonsense("the list of members"))
 }

@@ -9,7 +9,11 @@ use moorings_client::{
     Error, ErrorKind, Handle, Result, Worker, awake_time,
     layers::{HeldObject, is_about_the_edition, refused, unreadable},
 };
-use moorings_types::{TicketId, ValueId, meaning::StreamImage, streams};
+use moorings_types::{
+    TicketId, ValueId,
+    meaning::{Meaning, StreamImage},
+    streams,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
@@ -29,6 +33,7 @@ use super::{
     progress::note_step,
     records::{self, read_family},
     remark,
+    salvage::by_id,
     scribe::{NOT_SHARED, Task},
 };
 
@@ -42,6 +47,22 @@ struct Held {
     name: String,
     stream: Option<StreamImage>,
     objects: Vec<(Vec<u8>, Vec<Handle>)>,
+}
+
+/// The names as they are at one index of the log.
+enum Names {
+    Held(Vec<Held>),
+    /// A silent host keeps them from being held, so they are to be read [`by_id`].
+    Unheld(Vec<(String, Meaning)>),
+}
+
+impl Names {
+    fn list(&self) -> Vec<&str> {
+        match self {
+            Self::Held(all) => all.iter().map(|it| &*it.name).collect(),
+            Self::Unheld(all) => all.iter().map(|it| &*it.0).collect(),
+        }
+    }
 }
 
 /// Who must see the directory. It may be on one host's own disk, as under a mount that has gone.
@@ -88,12 +109,14 @@ pub(super) fn save(
     let family = read_family(&unfinished.earlier.saves);
     // Likewise, or the names from before a load could pass for its descendants.
     let mut memory = records::recall(employer, &family, directory, prefix)?;
-    let (saved, objects) = hold_names(employer, prefix, is_checkpoint)?;
+    let has_saves = !unfinished.earlier.saves.is_empty();
+    let sharing = Sharing::of(employer, directory, has_saves, is_checkpoint)?;
+    let (saved, objects) = hold_names(employer, prefix, is_checkpoint, sharing)?;
     if let Some(Occasion::Early(snapshot)) = occasion {
         _ = snapshot.0.set(saved.clone());
     }
     memory.date(marks::recall(employer, std::slice::from_ref(&saved))?.get(&saved).copied());
-    let names = Vec::from_iter(objects.iter().map(|it| &*it.name));
+    let names = objects.list();
     let Succession {
         lineage,
         rival,
@@ -113,8 +136,6 @@ pub(super) fn save(
             && marks::recall(employer, std::slice::from_ref(&now))?.contains_key(&now)
             && is_sound(if rival.is_some() { &[] } else { &names }))
     };
-    let has_saves = !unfinished.earlier.saves.is_empty();
-    let sharing = Sharing::of(employer, directory, has_saves, is_checkpoint)?;
     if sharing == Sharing::NotNeeded
         && (names.is_empty() && !covers_names && rival.is_none() || is_unchanged()?)
     {
@@ -228,10 +249,24 @@ fn would_load(employer: &Worker, family: &Family, names: &[&str]) -> bool {
 fn write(
     employer: &Worker,
     path: &Path,
-    held: Vec<Held>,
+    names: Names,
     lineage: Lineage,
     sharing: Sharing,
 ) -> Result<Manifest> {
+    let contents = match names {
+        Names::Held(held) => write_held(employer, path, held, sharing)?,
+        Names::Unheld(names) => by_id::write(employer, path, names)?,
+    };
+    let manifest = write_manifest(path, contents, lineage)?;
+    employer.check().map(|()| manifest)
+}
+
+fn write_held(
+    employer: &Worker,
+    path: &Path,
+    held: Vec<Held>,
+    sharing: Sharing,
+) -> Result<Contents> {
     let (mut values, mut names, mut payloads) = (Values::default(), Vec::new(), Vec::new());
     for Held { name, stream, objects } in held {
         let add = |(payload, handles): (Vec<u8>, _)| {
@@ -243,8 +278,7 @@ fn write(
         names.push(Name::new(name, stream, objects));
     }
     let values = values.write(employer, path, sharing).map_err(for_the_caller)?;
-    let manifest = write_manifest(path, Contents { names, payloads, values }, lineage)?;
-    employer.check().map(|()| manifest)
+    Ok(Contents { names, payloads, values })
 }
 
 /// What is left to write once the values' files are synced.
@@ -304,9 +338,15 @@ fn for_the_caller(mut error: Error) -> Error {
 /// The names as they are at one index of the log. If an object is freed before it is held, they are
 /// listed again, and only the new objects are read. Meanwhile old ones are made to linger.
 /// No long object is fetched until all are held.
-fn hold_names(employer: &Worker, prefix: &str, is_checkpoint: bool) -> Result<(Mark, Vec<Held>)> {
+fn hold_names(
+    employer: &Worker,
+    prefix: &str,
+    is_checkpoint: bool,
+    sharing: Sharing,
+) -> Result<(Mark, Names)> {
     type Listed = (streams::Object, Option<TicketId>);
     let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
+    let is_held_up = || sharing == Sharing::NotNeeded && by_id::is_due(employer, began);
     let mut known = FxHashMap::<TicketId, Result<HeldObject>>::default();
     loop {
         let meanings = employer.meanings(prefix, outrun_for, UNTIL_CLOSED)?;
@@ -339,10 +379,15 @@ fn hold_names(employer: &Worker, prefix: &str, is_checkpoint: bool) -> Result<(M
             }
         }
         known = current;
-        known.extend(in_parallel(CALLS_AT_ONCE, &unread, |(ticket, name, object)| {
+        let held = in_parallel(CALLS_AT_ONCE, &unread, |(ticket, name, object)| {
             note_step();
-            Ok((*ticket, if_about_the_edition(employer.hold_object(name, object, UNTIL_CLOSED))?))
-        })?);
+            let held = employer.hold_object(name, object, UNTIL_CLOSED.unless(&is_held_up));
+            Ok((*ticket, if_about_the_edition(held)?))
+        });
+        if held.as_ref().is_err_and(|it| it.kind == ErrorKind::Interrupted) {
+            return Ok((Mark::saved(prefix, &meanings), Names::Unheld(meanings)));
+        }
+        known.extend(held?);
         if known.values().all(Result::is_ok) {
             let rests = in_parallel(CALLS_AT_ONCE, &ticketed, |(ticket, ..)| {
                 note_step();
@@ -371,7 +416,7 @@ fn hold_names(employer: &Worker, prefix: &str, is_checkpoint: bool) -> Result<(M
                         name,
                     })
                 });
-                return Ok((saved, held.collect::<Result<_>>()?));
+                return Ok((saved, Names::Held(held.collect::<Result<_>>()?)));
             }
             for ((ticket, ..), rest) in ticketed.iter().zip(rests) {
                 known.extend(rest.err().map(|error| (*ticket, Err(error))));

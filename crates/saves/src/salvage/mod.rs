@@ -2,6 +2,7 @@
 //!
 //! Invariant: a name is in the save with every byte that it holds, or is reported as incomplete.
 
+pub(crate) mod by_id;
 mod source;
 mod writer;
 

@@ -11,7 +11,7 @@ use moorings_ipc::{
     salvage::{Ending, MOST_READ_BYTES, Remains, Request},
 };
 use moorings_shm::Connection;
-use moorings_types::{Body, ValueId};
+use moorings_types::{Body, NodeId, ValueId};
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 
@@ -26,6 +26,13 @@ impl Source {
     pub fn open(address: PathBuf) -> Result<(Self, Remains)> {
         let Greeted { connection, answer, .. } = greet(&address, Purpose::Salvage, Wait::FOREVER)?;
         Ok((Self { address, connection, lost: FxHashSet::default() }, answer))
+    }
+
+    /// Unlike [`Self::open`], it asks no host for its names, and so waits for none.
+    pub fn without(address: PathBuf, without: Vec<NodeId>) -> Result<Self> {
+        let Greeted { connection, answer: (), .. } =
+            greet(&address, Purpose::ReadValues { without }, Wait::FOREVER)?;
+        Ok(Self { address, connection, lost: FxHashSet::default() })
     }
 
     /// A run at a time, so a value may be larger than any free memory. No bytes are one run too.

@@ -15,13 +15,15 @@ use moorings_ipc::{
     Failure, frame,
     salvage::{Ending, MOST_READ_BYTES, Request},
 };
-use moorings_protocol::{Handle, Host, ValueId, table::Table};
+use moorings_protocol::{Handle, Host, NodeId, ValueId, table::Table};
 use moorings_transport::Transport;
+use serde::Serialize;
 
 pub use self::tables::answer;
-use self::tables::survey;
+use self::{stores::Stores, tables::survey};
 use crate::{
     control::Log,
+    failures::not_a_member,
     inbox::{Inbox, Input},
     listener::framed,
 };
@@ -51,14 +53,41 @@ pub fn serve(
     log: &Log,
     transport: &Transport,
 ) -> io::Result<()> {
-    let (remains, mut stores) = match survey(inbox.ask(Input::Frozen), log, transport) {
+    let (remains, stores) = match survey(inbox.ask(Input::Frozen), log, transport) {
         Ok(found) => found,
         Err(failure) => return stream.write_all(&framed(&Err::<(), _>(failure))),
     };
     let listed = remains.last_copies.iter().flatten().map(|it| it.value).collect();
+    serve_reads(stream, remains, stores, listed, inbox)
+}
+
+/// For a job's save, which has its names from the log.
+pub fn serve_values(
+    mut stream: UnixStream,
+    without: &[NodeId],
+    inbox: &Inbox,
+    transport: &Transport,
+) -> io::Result<()> {
+    let Some((_, view)) = inbox.ask(Input::Membership) else {
+        return stream.write_all(&framed(&Err::<(), _>(not_a_member())));
+    };
+    let mut stores = Stores::new(transport, view.clone());
+    let others = view.members.iter().filter(|(node, _)| !without.contains(node));
+    others.for_each(|(_, member)| stores.add(member.profile.address.clone()));
+    serve_reads(stream, (), stores, BTreeSet::new(), inbox)
+}
+
+/// `listed` has the last copies that the command is told of in its `welcome`.
+fn serve_reads(
+    mut stream: UnixStream,
+    welcome: impl Serialize,
+    mut stores: Stores,
+    listed: BTreeSet<ValueId>,
+    inbox: &Inbox,
+) -> io::Result<()> {
     // The command's disk may take any time.
     stream.set_read_timeout(None).and(stream.set_write_timeout(None))?;
-    stream.write_all(&framed(&Ok::<_, Failure>(remains)))?;
+    stream.write_all(&framed(&Ok::<_, Failure>(welcome)))?;
     let (mut requests, mut piece) = (frame::Reader::of_requests(), [0; 64]);
     loop {
         match requests.take().map_err(io::Error::other)? {

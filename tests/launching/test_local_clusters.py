@@ -328,11 +328,14 @@ def test_the_supervisor_outlasts_a_storm_of_ended_children():
         for _ in range(300):
             supervisor.order({"start": ["cat"]}, nowhere.fileno(), nowhere.fileno())
     process = psutil.Process(supervisor._process.pid)
-    eventually(lambda: len(process.children()) == 300, 60)
-    for _ in range(200_000):
-        os.kill(process.pid, signal.SIGCHLD)
-    for child in process.children()[1:]:
-        child.kill()
-    eventually(lambda: len(process.children()) == 1, 60)
-    supervisor.stop()
-    assert supervisor._process.returncode == 0
+    try:
+        eventually(lambda: len(process.children()) == 300, 60)
+        for _ in range(200_000):
+            os.kill(process.pid, signal.SIGCHLD)
+        for child in process.children()[1:]:
+            child.kill()
+        eventually(lambda: len(process.children()) == 1, 60)
+        process.terminate()
+        assert supervisor._process.wait(60) == 0
+    finally:
+        supervisor._process.kill()

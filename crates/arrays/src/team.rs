@@ -207,7 +207,9 @@ impl Team {
                     return Err(nonsense("rank 0's answer"));
                 };
                 let call = line.round.heading.number;
-                progress.writer = Some(Arc::new(TeamWriter::start(line.ranks, call, name, terms)?));
+                let writer = Arc::new(TeamWriter::start(line.ranks, call, name, terms)?);
+                line.ranks.worker.note_writer(Arc::<TeamWriter>::downgrade(&writer));
+                progress.writer = Some(writer);
             }
             let writer = progress.writer.clone().expect("it has been started");
             Ok(writer.await_open(line.wait)?.map(|last_step| (writer, last_step)))

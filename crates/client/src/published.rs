@@ -107,6 +107,7 @@ impl Worker {
         wait: Wait,
     ) -> Result<()> {
         check_published_name(name)?;
+        self.await_steps(wait)?;
         self.admit(handles, wait)?;
         self.secure_mail(wait)?;
         let mut handles = self.copies_for_a_body(handles, wait)?;

@@ -34,7 +34,7 @@ mod writer;
 
 pub use item::Item;
 pub use moorings_client::layers::Contents;
-pub use moorings_types::streams::{Terms, WhenFull};
+pub use moorings_types::streams::{MOST_STEPS_AHEAD, Terms, WhenFull};
 pub use party::remove_cursor;
 pub use reader::Reader;
 pub use repeats::Fingerprint;

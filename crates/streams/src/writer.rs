@@ -11,7 +11,11 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Mutex, MutexGuard},
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use moorings_client::{
@@ -41,6 +45,7 @@ pub struct Writer {
     first: Turns<Option<Append>>,
     party: Party,
     last_step: Option<i64>,
+    excess: AtomicU32,
 }
 
 #[derive(Default)]
@@ -106,7 +111,13 @@ impl Writer {
         let Answer::Opened { last_step } = reply.answer else {
             return Err(party.explain(reply.answer));
         };
-        Ok(Self { line: Mutex::default(), first: Turns::new(worker, None), party, last_step })
+        Ok(Self {
+            line: Mutex::default(),
+            first: Turns::new(worker, None),
+            party,
+            last_step,
+            excess: reply.excess.into(),
+        })
     }
 
     pub fn worker(&self) -> &Worker {
@@ -116,6 +127,33 @@ impl Writer {
     /// The stream's highest when this was opened.
     pub fn last_step(&self) -> Option<i64> {
         self.last_step
+    }
+
+    /// How many items the stream had beyond its `keep`, when it last answered. Only a team's writer adds such.
+    pub fn excess(&self) -> u32 {
+        self.excess.load(Relaxed)
+    }
+
+    /// For a team's writer. Returns once the stream would take a step, and says why not if that takes `long`.
+    pub fn await_room(
+        &self,
+        long: Duration,
+        say_why: impl FnOnce(Error),
+        wait: Wait,
+    ) -> Result<()> {
+        let mut reply = self.party.ask(Request::AwaitRoom, Vec::new())?.reply(LOG, wait)??;
+        if reply.answer == Answer::Waiting {
+            let mut call = self.party.await_answer()?;
+            reply = match call.reply("room", wait.cut_to(long)) {
+                Err(error) if error.kind == ErrorKind::Timeout => {
+                    say_why(self.no_room(reply.cursor));
+                    call.reply("room", wait)
+                }
+                reply => reply,
+            }??;
+        }
+        self.excess.store(reply.excess, Relaxed);
+        if reply.answer == Answer::Done { Ok(()) } else { Err(self.party.explain(reply.answer)) }
     }
 
     /// Gives the item's number once it is confirmed, or nothing for a step that `resume` skips.
@@ -288,7 +326,7 @@ impl Writer {
                 }
             };
             append.stage = Stage::Unsent;
-            let Reply { answer, cursor, .. } = match reply {
+            let Reply { answer, cursor, excess, .. } = match reply {
                 Ok(reply) => reply,
                 // This host may have the last bytes of such a value.
                 Err(error) if error.kind == ErrorKind::ValueLost => {
@@ -300,6 +338,7 @@ impl Writer {
                 }
                 Err(error) => return Ok(Err(error)),
             };
+            self.excess.store(excess, Relaxed);
             append.stage = match (answer, append.first_value) {
                 (Answer::Waiting, _) => Stage::Waiting(self.party.await_answer()?, cursor),
                 (Answer::Appended(number), Some(value)) if was_late => Stage::Confirming(

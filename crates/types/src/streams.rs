@@ -10,6 +10,10 @@ pub const MAX_INLINE_BYTES: usize = 256;
 /// Every host looks at each of a stream's cursors for each item.
 pub const MAX_CURSORS: usize = 4096;
 
+/// A team's `write` returns before its step is confirmed. So that a full stream can't keep such steps from being safe,
+/// it takes so many of them beyond its `keep`.
+pub const MOST_STEPS_AHEAD: u32 = 2;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WhenFull {
     #[default]
@@ -89,6 +93,8 @@ pub enum Request {
         cursor: String,
         is_named: bool,
     },
+    /// Gives a team's writer `Done` once the stream would take another step. It can be repeated.
+    AwaitRoom,
 }
 
 impl Request {
@@ -172,6 +178,8 @@ pub struct Reply {
     pub object: Option<(Object, Option<TicketId>)>,
     /// The one that holds up a writer.
     pub cursor: Option<String>,
+    /// How many items a stream that waits has beyond its `keep`.
+    pub excess: u32,
 }
 
 /// From a worker to its node.

@@ -4,7 +4,10 @@
 
 use std::{
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -13,7 +16,7 @@ use moorings_client::{
     ErrorKind, Handle, Message, Result, Select, To, Value, Wait,
     layers::{Ending, Heading, Ranks, nonsense, refused, sleep},
 };
-use moorings_streams::{Terms, Writer};
+use moorings_streams::{MOST_STEPS_AHEAD, Terms, Writer};
 
 use super::{
     News, Share,
@@ -39,6 +42,8 @@ pub(super) struct Gatherer {
     pub shares: Arc<Ranks>,
     pub name: String,
     pub terms: Terms,
+    /// Rank 0 has begun to close the writer.
+    pub is_closing: Arc<AtomicBool>,
 }
 
 /// What the ranks have last said of their tiles.
@@ -79,10 +84,12 @@ impl Gatherer {
         let Ranks { worker, ids, .. } = &*self.calls.ranks;
         worker.keep_track_of_all(ids, wait)?;
         let writer = self.insist(wait, || Writer::open(worker, &self.name, &self.terms, wait))?;
-        self.tell_all(News::Opened { last_step: writer.last_step() });
+        self.tell_all(News::Opened { last_step: writer.last_step(), excess: writer.excess() });
         let of_ranks = ids.iter().map(|_| RankLayout::default()).collect();
         let mut layouts = Layouts { of_ranks, combined: None };
+        let mut confirmed = 0;
         loop {
+            self.await_room(&writer, confirmed, wait)?;
             let heard = (0..ids.len()).map(|rank| self.hear(rank, wait));
             let heard = heard.collect::<Result<Vec<_>>>()?;
             let put = |layout: &[u8]| self.put_layout(layout, wait);
@@ -91,8 +98,28 @@ impl Gatherer {
             };
             self.append(&writer, &payload, &handles, step, wait)?;
             drop(heard);
-            self.tell_all(News::Confirmed);
+            confirmed += 1;
+            self.tell_all(News::Progress { confirmed, excess: writer.excess() });
         }
+    }
+
+    /// While the stream has all the steps that it takes, no rank sends a share. Closing needs no room.
+    fn await_room(&self, writer: &Writer, confirmed: u64, wait: Wait) -> Result<()> {
+        let is_closing = || self.is_closing.load(Relaxed);
+        let must_stop = || is_closing() || wait.check_interrupted("").is_err();
+        let (wait, say_why) = (wait.unless(&must_stop), |why| self.tell_all(News::HeldUp(why)));
+        while writer.excess() >= MOST_STEPS_AHEAD {
+            match self.insist(wait, || writer.await_room(TELL_WHY_AFTER, say_why, wait)) {
+                // A rank that waits to write is to find out that it disagrees.
+                Err(_) if is_closing() => {
+                    self.tell_all(News::Progress { confirmed, excess: 0 });
+                    break;
+                }
+                outcome => outcome?,
+            }
+            self.tell_all(News::Progress { confirmed, excess: writer.excess() });
+        }
+        Ok(())
     }
 
     fn put_layout(&self, layout: &[u8], wait: Wait) -> Result<Handle> {

@@ -4,7 +4,8 @@
 //! has heard every rank, and tells them all. The writer has two teams of its own, so that its mail and its end are apart
 //! from those of the team that opened it: one for the ranks' calls and the gatherer's news, and one for the shares.
 //!
-//! Invariant: a `write` has either sent its whole share or nothing, and sends none while two are unconfirmed.
+//! Invariant: a `write` has either sent its whole share or nothing, and sends none while two are unconfirmed or beyond the
+//! stream's `keep`. So the stream has room for each step that has been sent.
 
 mod by_fields;
 mod gatherer;
@@ -12,10 +13,14 @@ mod habits;
 mod last_step;
 mod layout;
 mod received;
+mod tally;
 
 use std::{
     ops::{Deref, DerefMut},
-    sync::{Arc, Mutex, MutexGuard, TryLockError},
+    sync::{
+        Arc, Mutex, MutexGuard, TryLockError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, ThreadId},
 };
 
@@ -25,18 +30,16 @@ use moorings_client::{
     Description, Error, ErrorKind, Handle, Order, Result, Select, StartedPut, To, Value, Wait,
     layers::{Ending, Packing, Ranks, interrupts_its_own, is_in_task, refused},
 };
-use moorings_streams::{Fingerprint, Terms};
+use moorings_streams::{Fingerprint, MOST_STEPS_AHEAD, Terms};
 pub use received::{KnownLayouts, ReceivedStep, StepParts};
 use serde::{Deserialize, Serialize};
 
-use self::{gatherer::Gatherer, last_step::LastStep, layout::RankLayout};
+use self::{gatherer::Gatherer, last_step::LastStep, layout::RankLayout, tally::Tally};
 use crate::{
     Dims, Ready, Source,
     calls::{Given, Kept, Series},
     round::{Backup, Line, may_pass, open, unless_passing},
 };
-
-const MOST_STEPS_ON_THEIR_WAY: u64 = 2;
 
 /// Opening the store's pages for fewer bytes costs more than copying them twice.
 const LEAST_BYTES_TO_STORE: usize = 128 << 10;
@@ -95,9 +98,13 @@ struct Share<'a> {
 enum News {
     Opened {
         last_step: Option<i64>,
+        excess: u32,
     },
-    /// The oldest step that was on its way.
-    Confirmed,
+    /// How many steps have been confirmed in all, and how many items the stream has beyond its `keep`.
+    Progress {
+        confirmed: u64,
+        excess: u32,
+    },
     HeldUp(Error),
     Closed,
     Ended(Ending),
@@ -110,6 +117,8 @@ pub struct TeamWriter {
     name: String,
     resumes: bool,
     state: Mutex<State>,
+    tally: Tally,
+    is_closing: Arc<AtomicBool>,
     /// The thread whose blocking call has the state.
     caller: Mutex<Option<ThreadId>>,
     /// Apart from the state, so that an abort can let go of it.
@@ -135,9 +144,8 @@ struct State {
     opened_after: Option<Option<i64>>,
     own_last_step: Option<i64>,
     layout: Vec<u8>,
-    unconfirmed: u64,
+    excess: u32,
     held_up_by: Option<Error>,
-    is_closing: bool,
     end: Option<Result<()>>,
 }
 
@@ -156,12 +164,24 @@ impl TeamWriter {
     pub(crate) fn start(team: &Ranks, call: u64, name: &str, terms: &Terms) -> Result<Self> {
         let calls = Series::new(team.for_writer("writes", call));
         let shares = team.for_writer("shares", call);
+        let is_closing = Arc::<AtomicBool>::default();
         if team.rank == 0 {
-            let (name, terms) = (name.into(), terms.clone());
-            Gatherer { calls: calls.clone(), shares: shares.clone(), name, terms }.start()?;
+            let (name, terms, is_closing) = (name.into(), terms.clone(), is_closing.clone());
+            Gatherer { calls: calls.clone(), shares: shares.clone(), name, terms, is_closing }
+                .start()?;
         }
-        let (state, caller, last) = Default::default();
-        Ok(Self { calls, shares, name: name.into(), resumes: terms.resume, state, caller, last })
+        let (state, tally, caller, last) = Default::default();
+        Ok(Self {
+            calls,
+            shares,
+            name: name.into(),
+            resumes: terms.resume,
+            state,
+            tally,
+            is_closing,
+            caller,
+            last,
+        })
     }
 
     /// The inner error is one that every rank has. It gives the highest step that the stream has had.
@@ -214,7 +234,7 @@ impl TeamWriter {
                 self.send(line, writing, own, if *layout == state.layout { &[] } else { layout })?;
                 state.layout.clone_from(layout);
                 state.own_last_step = own.step.or(state.own_last_step);
-                state.unconfirmed += 1;
+                self.tally.sent.fetch_add(1, Relaxed);
             }
             Ok(Ok(()))
         })
@@ -231,7 +251,10 @@ impl TeamWriter {
     fn await_place(&self, state: &mut State, verdict: Verdict, wait: Wait) -> Result<()> {
         self.hear(
             state,
-            |it| verdict != Verdict::New || it.unconfirmed < MOST_STEPS_ON_THEIR_WAY,
+            |it| {
+                verdict != Verdict::New
+                    || self.tally.unconfirmed() + u64::from(it.excess) < MOST_STEPS_AHEAD.into()
+            },
             wait,
         )
     }
@@ -303,16 +326,16 @@ impl TeamWriter {
 
     /// Returns once all that this rank has written is confirmed, which needs the other ranks to write it too.
     pub fn flush(&self, wait: Wait) -> Result<()> {
-        self.hear(&mut *self.state()?, |it| it.unconfirmed == 0, wait)
+        self.hear(&mut *self.state()?, |_| self.tally.unconfirmed() == 0, wait)
     }
 
     /// Returns once all is confirmed, and every rank has closed. It can be repeated.
     pub fn close(&self, wait: Wait) -> Result<()> {
         let mut state = self.state()?;
-        if !state.is_closing {
+        if !self.is_closing.load(Relaxed) {
             self.hear(&mut state, |_| true, wait)?;
             self.tell(None, &[], wait)?;
-            state.is_closing = true;
+            self.is_closing.store(true, Relaxed);
         }
         self.hear(&mut state, |it| it.end.is_some(), wait)
     }
@@ -343,7 +366,7 @@ impl TeamWriter {
 
     fn open_state(&self) -> Result<Held<'_>> {
         let state = self.state()?;
-        if state.is_closing && !matches!(state.end, Some(Err(_))) {
+        if self.is_closing.load(Relaxed) && !matches!(state.end, Some(Err(_))) {
             return Err(refused("this writer has been closed; open another"));
         }
         Ok(state)
@@ -368,6 +391,19 @@ impl TeamWriter {
             Err(error) if error.kind != ErrorKind::PeerGone => Err(error),
             _ => Ok(()),
         }
+    }
+
+    fn why_late(&self, state: &State) -> Error {
+        let otherwise = match (
+            state.opened_after,
+            self.is_closing.load(Relaxed) && self.tally.unconfirmed() == 0,
+        ) {
+            (None, _) => "timed out waiting for the stream to be opened; try again",
+            (_, true) => "timed out waiting for every rank to close the writer; try again",
+            _ => "timed out waiting for an earlier step, which every rank must write; try again",
+        };
+        let message = state.held_up_by.as_ref().map_or(otherwise, |it| &it.message);
+        Error::new(ErrorKind::Timeout, message)
     }
 
     /// Takes all the news that has come, and waits for more until that is enough.
@@ -396,20 +432,24 @@ impl TeamWriter {
             let news = match message {
                 Ok(message) => open(&message)?,
                 Err(_) if ranks.has_ended() => continue,
-                Err(error) if error.kind == ErrorKind::Timeout => return Err(state.why_late()),
+                Err(error) if error.kind == ErrorKind::Timeout => return Err(self.why_late(state)),
                 Err(error) if error.kind == ErrorKind::PeerGone => {
                     News::Ended(ranks.end_with(ranks.has_gone(0)))
                 }
                 Err(error) => return Err(error),
             };
             is_unavailable = matches!(&news, News::HeldUp(it) if it.kind == ErrorKind::Unavailable);
+            self.tally.is_held_up.store(matches!(news, News::HeldUp(_)), Relaxed);
             state.held_up_by = None;
             match news {
-                News::Opened { last_step } => {
-                    state.opened_after = Some(last_step);
+                News::Opened { last_step, excess } => {
+                    (state.opened_after, state.excess) = (Some(last_step), excess);
                     ranks.note_opened(&self.name);
                 }
-                News::Confirmed => state.unconfirmed -= 1,
+                News::Progress { confirmed, excess } => {
+                    self.tally.confirmed.store(confirmed, Relaxed);
+                    state.excess = excess;
+                }
                 News::HeldUp(error) => state.held_up_by = Some(error),
                 News::Closed => {
                     state.end = Some(Ok(()));
@@ -459,18 +499,6 @@ impl Drop for Held<'_> {
 impl Outgoing<'_> {
     fn plain_fingerprint(&self) -> Fingerprint {
         Fingerprint::of(&self.plain.0, &Vec::from_iter(&self.plain.1))
-    }
-}
-
-impl State {
-    fn why_late(&self) -> Error {
-        let otherwise = match (self.opened_after, self.is_closing && self.unconfirmed == 0) {
-            (None, _) => "timed out waiting for the stream to be opened; try again",
-            (_, true) => "timed out waiting for every rank to close the writer; try again",
-            _ => "timed out waiting for an earlier step, which every rank must write; try again",
-        };
-        let message = self.held_up_by.as_ref().map_or(otherwise, |it| &it.message);
-        Error::new(ErrorKind::Timeout, message)
     }
 }
 

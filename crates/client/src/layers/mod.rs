@@ -3,6 +3,7 @@
 //! | module | has | for |
 //! | --- | --- | --- |
 //! | `ranks`, `heading` | a team as this worker's inbox knows it, and which call a message is of | `arrays` |
+//! | `steps` | making `publish` wait for a team's writer | `arrays` |
 //! | `pieces` | fetching many slabs at once, each to a place of the caller's | `arrays` |
 //! | `packing` | a put whose bytes the caller writes over many calls | `arrays` |
 //! | `filling` | a put whose bytes the caller writes, while its backup follows | `saves` |
@@ -16,6 +17,7 @@ mod packing;
 mod pieces;
 mod ranks;
 pub(crate) mod sleeper;
+mod steps;
 pub mod unheld;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -27,6 +29,7 @@ pub use packing::Packing;
 pub use pieces::{MOST_PIECE_BYTES, Piece};
 pub use ranks::{Ranks, out_of_step, reported};
 pub use sleeper::Sleeper;
+pub use steps::WritesSteps;
 
 use crate::{Result, To, Wait, Worker, WorkerId};
 pub use crate::{

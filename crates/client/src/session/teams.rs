@@ -19,7 +19,7 @@ use super::{Letter, Session};
 use crate::{
     Error, Tag,
     envelope::Envelope,
-    layers::{Heading, Ranks},
+    layers::{Heading, Ranks, WritesSteps},
     packing::Layout,
 };
 
@@ -77,6 +77,7 @@ pub(crate) struct Teams {
     pub(super) unaware: FxHashMap<TeamId, FxHashSet<WorkerId>>,
     /// The plans that this worker has let go of, by the tag of a team that it still has.
     dropped_plans: FxHashMap<Tag, FxHashSet<u64>>,
+    pub writers: Vec<Weak<dyn WritesSteps>>,
 }
 
 impl Teams {

@@ -326,7 +326,10 @@ impl Published {
                 }
                 self.editions.contains_key(name).then_some(Refusal::NotAStream)
             }
-            Request::Append { .. } | Request::Read { .. } | Request::Done { .. } => None,
+            Request::Append { .. }
+            | Request::AwaitRoom
+            | Request::Read { .. }
+            | Request::Done { .. } => None,
         }
     }
 

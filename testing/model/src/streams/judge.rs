@@ -74,6 +74,12 @@ impl Judge {
         self.items.iter().filter_map(|item| item.step).max()
     }
 
+    pub fn has_room(&self, party: usize) -> bool {
+        self.bound.is_some_and(|(keep, when_full)| {
+            when_full == WhenFull::Drop || self.backlog().count() < self.room_for(party, keep)
+        })
+    }
+
     pub fn may_skip(&self, party: usize, step: Option<i64>) -> bool {
         self.writers.get(&party).is_some_and(|(terms, highest)| terms.resume && step <= *highest)
     }
@@ -146,7 +152,10 @@ impl Judge {
         demand!(step.is_none() || step > self.highest_step(), "step {step:?} does not rise");
         let (keep, when_full) = self.bound.expect("a writer has opened");
         let waits = when_full == WhenFull::Wait;
-        demand!(!waits || self.backlog().count() < keep, "a full stream took item {number}");
+        demand!(
+            !waits || self.backlog().count() < self.room_for(party, keep),
+            "a full stream took item {number}"
+        );
         let older = Vec::from_iter(self.backlog().filter(|index| !self.is_lent(*index, None)));
         let to_do = self.cursors.keys().map(|cursor| (cursor.clone(), 0)).collect();
         self.items.push(Item { number, step, ticket, to_do });
@@ -216,9 +225,10 @@ impl Judge {
         items.map(|index| self.items[index].ticket).chain(states).collect()
     }
 
-    /// Nobody waits who could go on.
-    pub fn check_waiting(&self, party: usize) -> Result<(), Violation> {
+    /// Nobody waits who could go on. A writer that is not waiting alone may be behind another.
+    pub fn check_waiting(&self, party: usize, is_alone: bool) -> Result<(), Violation> {
         if let Some((keep, when_full)) = self.bound.filter(|_| self.writers.contains_key(&party)) {
+            let keep = if is_alone { self.room_for(party, keep) } else { keep };
             let is_full = when_full == WhenFull::Wait && self.backlog().count() >= keep;
             demand!(is_full, "a writer waits although there is room");
             return Ok(());
@@ -294,6 +304,11 @@ impl Judge {
             let is_late = !self.items.is_empty();
             self.cursors.insert(name.into(), Cursor { is_late, ..Cursor::default() });
         }
+    }
+
+    /// A team's two steps on their way must not wait for a reader.
+    fn room_for(&self, party: usize, keep: usize) -> usize {
+        keep + 2 * usize::from(self.writers[&party].0.is_team)
     }
 
     fn present(&self) -> BTreeSet<usize> {

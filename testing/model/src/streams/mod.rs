@@ -79,6 +79,8 @@ struct Player {
     count: u64,
     told: u64,
     is_waiting: bool,
+    /// A team's writer may, once after each append.
+    may_await_room: bool,
     /// The step and the ticket of its last append.
     offer: Option<(Option<i64>, TicketId)>,
 }
@@ -87,6 +89,7 @@ struct Player {
 pub enum StreamStep {
     Open(usize),
     Append(usize),
+    AwaitRoom(usize),
     Withdraw(usize),
     Read(usize),
     Unread(usize),
@@ -123,7 +126,16 @@ impl Streams {
             Arc::new(table.view.after((0..=roles.len()).map(|n| Change::Join(profile(n)))));
         let player = |&role| {
             let (has_opened, has_finished, is_waiting, count, told, offer) = Default::default();
-            Player { role, has_opened, has_finished, count, told, is_waiting, offer }
+            Player {
+                role,
+                has_opened,
+                has_finished,
+                count,
+                told,
+                is_waiting,
+                may_await_room: false,
+                offer,
+            }
         };
         let players = roles.iter().map(player).collect();
         let mut model = Self { table, judge: Judge::default(), players, left, tickets: 0 };
@@ -289,6 +301,7 @@ impl Streams {
                     .offer
                     .is_some_and(|it| is_low(it) && self.judge.may_skip(index, it.0)) => {}
             Answer::Refused(Refusal::LowStep(_)) if player.offer.is_some_and(is_low) => {}
+            Answer::Done if player.offer.is_none() && self.judge.has_room(index) => {}
             Answer::End => player.has_finished = true,
             Answer::WriterDied(told) => player.told = told,
             Answer::Refused(Refusal::Closed) if !self.judge.is_open(index) => {
@@ -328,6 +341,7 @@ impl Streams {
                 let player = &mut self.players[index];
                 player.count += 1;
                 let step = (player.role == Role::Team).then_some(player.count as i64);
+                player.may_await_room = step.is_some();
                 let request = match player.role.writes() {
                     true => Request::Append { object: object(), step },
                     false => Request::Read { read: player.count, told: player.told },
@@ -335,6 +349,12 @@ impl Streams {
                 let (answer, ticket, effects) = self.ask(party(index), request);
                 self.left.appends -= u8::from(ticket.is_some());
                 self.players[index].offer = ticket.map(|ticket| (step, ticket));
+                self.hear(index, answer)?;
+                effects
+            }
+            StreamStep::AwaitRoom(index) => {
+                let (answer, _, effects) = self.ask(party(index), Request::AwaitRoom);
+                (self.players[index].offer, self.players[index].may_await_room) = (None, false);
                 self.hear(index, answer)?;
                 effects
             }
@@ -446,6 +466,7 @@ impl Model for Streams {
             let (writes, waits, loans) =
                 (player.role.writes(), player.is_waiting, self.judge.loans_of(index));
             offer(writes && !waits && left.appends > 0, StreamStep::Append(index));
+            offer(player.may_await_room && !waits, StreamStep::AwaitRoom(index));
             offer(writes && waits && left.regrets > 0, StreamStep::Withdraw(index));
             let has_read = !writes && (waits || loans.contains(&player.count));
             offer(has_read && left.regrets > 0, StreamStep::Unread(index));
@@ -479,7 +500,8 @@ impl Model for Streams {
 
     fn check(&self) -> Result<(), Violation> {
         let waiting = || self.players.iter().enumerate().filter(|(_, player)| player.is_waiting);
-        waiting().try_for_each(|(index, _)| self.judge.check_waiting(index))?;
+        let is_alone = waiting().filter(|(_, it)| it.role.writes()).count() == 1;
+        waiting().try_for_each(|(index, _)| self.judge.check_waiting(index, is_alone))?;
         let mut cursors =
             self.table.published.streams().get(NAME).into_iter().flat_map(|it| it.cursors());
         if let Some((name, _)) = cursors.find(|(name, it)| it.lag() != self.judge.lag_of(name)) {

@@ -249,6 +249,15 @@ impl Ranks {
         Some(self.end_for(&out_of_step(rank)))
     }
 
+    /// Shows each of rank 0's unread words in a team that is led, and takes none. Says whether that rank has gone.
+    pub fn peek_at_rank_0(&self, visit: impl FnMut(&[u8])) -> bool {
+        let session = self.worker.session();
+        let inbox = &mut *session.inbox();
+        session.sort_mail(inbox, u64::MAX);
+        inbox.aside.tagged(&self.tag).filter_map(|(_, letter)| letter.bytes()).for_each(visit);
+        self.rank != 0 && inbox.await_sender(self.ids[0], session)
+    }
+
     pub fn has_ended(&self) -> bool {
         self.state().end.is_some()
     }

@@ -131,7 +131,8 @@ impl Streams {
             Answer::Lent(_) if kept.is_none() => Answer::Refused(Refusal::InDoubt),
             _ => answer,
         };
-        Reply { answer, object: kept.map(Kept::for_readers), cursor: cursor.map(String::from) }
+        let (cursor, excess) = (cursor.map(String::from), stream.map_or(0, Stream::excess));
+        Reply { answer, object: kept.map(Kept::for_readers), cursor, excess }
     }
 
     /// `ticket` is taken only if the request's object is.

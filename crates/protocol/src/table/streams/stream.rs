@@ -42,6 +42,8 @@ pub struct Stream {
     pub(super) writers: BTreeMap<Party, Writer>,
     /// The items that wait for room.
     pub(super) offers: VecDeque<Offer>,
+    /// A team's writer that waits for room before its ranks write.
+    pub(super) waiting_team: Option<Party>,
     pub(super) openings: u64,
     pub(super) ending: Ending,
     pub(super) readers: BTreeMap<Party, Reader>,
@@ -80,7 +82,7 @@ impl Stream {
     }
 
     pub fn waiting_writers(&self) -> usize {
-        self.offers.len()
+        self.offers.len() + usize::from(self.waiting_team.is_some())
     }
 
     pub fn readers(&self) -> usize {
@@ -131,6 +133,7 @@ impl Stream {
             Request::OpenWriter { ref terms, .. } => self.open_writer(party, terms, change),
             Request::OpenReader { ref cursor, hold, .. } => self.open_reader(party, cursor, hold),
             Request::Append { ref object, step } => self.offer(party, (object, ticket), step),
+            Request::AwaitRoom => self.await_room(party),
             Request::Withdraw => self.withdraw(party, change),
             Request::Read { read, told } => self.ask_for_item(party, read, told),
             Request::Unread(read) => self.unread(party, read, change),
@@ -230,6 +233,9 @@ impl Stream {
         const IN_DOUBT: Answer = Answer::Refused(Refusal::InDoubt);
         self.leap = self.leap.saturating_add(LEAP);
         self.openings = self.openings.saturating_add(LEAP);
+        if let Some(writer) = self.waiting_team.take() {
+            self.answer_writer(writer, IN_DOUBT, change);
+        }
         for Offer { writer, kept, .. } in take(&mut self.offers) {
             change.discard(kept);
             self.answer_writer(writer, IN_DOUBT, change);

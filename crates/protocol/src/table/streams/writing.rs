@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Change, Kept, Party, Stream, stream::Item};
 use crate::{
     Flaw,
-    streams::{Answer, Object, Refusal, Terms, WhenFull},
+    streams::{Answer, MOST_STEPS_AHEAD, Object, Refusal, Terms, WhenFull},
     table::published::PublishedTicket,
 };
 
@@ -82,6 +82,22 @@ impl Stream {
         Ok(writer.answer)
     }
 
+    pub(super) fn await_room(&mut self, party: Party) -> Result<Answer, Refusal> {
+        if self.waiting_team != Some(party) {
+            let writer = self.writers.get_mut(&party).filter(|_| self.waiting_team.is_none());
+            let writer = writer.filter(|it| it.is_team && it.answer != Answer::Waiting);
+            writer.ok_or(Refusal::OutOfTurn)?.answer = Answer::Waiting;
+            self.waiting_team = Some(party);
+        }
+        Ok(Answer::Waiting)
+    }
+
+    /// How many items it has beyond its `keep`, if it waits.
+    pub(super) fn excess(&self) -> u32 {
+        let keep = self.bound.filter(|it| it.1 == WhenFull::Wait).map(|it| it.0);
+        keep.map_or(0, |keep| (self.backlog() as u32).saturating_sub(keep))
+    }
+
     pub(super) fn withdraw(
         &mut self,
         party: Party,
@@ -89,6 +105,9 @@ impl Stream {
     ) -> Result<Answer, Refusal> {
         if let Some(place) = self.offers.iter().position(|offer| offer.writer == party) {
             self.offers.remove(place).into_iter().for_each(|offer| change.discard(offer.kept));
+            self.answer_writer(party, Answer::Withdrawn, change);
+        }
+        if self.waiting_team.take_if(|it| *it == party).is_some() {
             self.answer_writer(party, Answer::Withdrawn, change);
         }
         self.writers.get(&party).map(|writer| writer.answer).ok_or(Refusal::OutOfTurn)
@@ -107,7 +126,11 @@ impl Stream {
 
     pub(super) fn admit_offers(&mut self, change: &mut Change) {
         let Some((keep, when_full)) = self.bound else { return };
-        while (when_full == WhenFull::Drop || self.backlog() < keep as usize)
+        let has_room = |stream: &Self, party: &Party| {
+            let more = if stream.writers[party].is_team { MOST_STEPS_AHEAD } else { 0 };
+            when_full == WhenFull::Drop || stream.backlog() < keep as usize + more as usize
+        };
+        while self.offers.front().is_some_and(|offer| has_room(self, &offer.writer))
             && let Some(offer) = self.offers.pop_front()
         {
             let party = offer.writer;
@@ -123,6 +146,10 @@ impl Stream {
             if when_full == WhenFull::Drop {
                 self.drop_beyond(keep as usize, change);
             }
+        }
+        if let Some(party) = self.waiting_team.filter(|party| has_room(self, party)) {
+            self.waiting_team = None;
+            self.answer_writer(party, Answer::Done, change);
         }
     }
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+import threading
 
 import pytest
 
@@ -22,6 +23,10 @@ def handling(handler):
         yield
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+def signal_soon():
+    threading.Timer(0.05, signal.raise_signal, [signal.SIGUSR1]).start()
 
 
 def test_a_handler_that_lands_in_append_can_publish_but_not_use_that_writer(a):
@@ -45,33 +50,27 @@ def test_a_handler_that_lands_in_append_can_publish_but_not_use_that_writer(a):
     assert readings[0].result(SECONDS) == [0, 1]
 
 
-def test_a_handler_that_lands_in_a_teams_write_is_refused_and_ends_nothing(a, b):
-    teams = [moorings.Team(it, [a.id, b.id]) for it in (a, b)]
-    opening = begin(lambda: teams[1].writer("s", cursors=["x"], timeout=SECONDS))
-    out, other = teams[0].writer("s", cursors=["x"], timeout=SECONDS), opening.result()
-    others = []
-
-    def write_the_rest():
-        with other:
-            for step in range(3):
-                other.write({}, step=step, timeout=SECONDS)
+def test_a_handler_that_lands_in_a_teams_write_is_refused_and_ends_nothing(a):
+    out, readings = moorings.Team(a, [a.id]).writer("s", keep=1, cursors=["x"]), []
+    for day in range(3):
+        out.write({"day": day}, step=day, timeout=SECONDS)
 
     def handler():
-        if others:
-            return
-        # Until then the signal has come before the write.
-        with contextlib.suppress(moorings.Timeout):
-            with pytest.raises(Refused, match="handler"):
-                out.flush(timeout=0)
-            others.append(begin(write_the_rest))
+        try:
+            out.flush(timeout=SECONDS)
+        except Refused as error:
+            assert "handler" in str(error)
+            for call in out.close, lambda timeout: out.write({}, step=4, timeout=timeout):
+                with pytest.raises(Refused, match="handler"):
+                    call(timeout=SECONDS)
+            readings.append(begin(drain, a.reader("s", cursor="x")))
+        else:  # The write had yet to begin.
+            signal_soon()
 
-    for step in 0, 1:
-        out.write({"day": step}, step=step)
     with handling(handler), out:
-        signalling = begin(eventually, lambda: signal.raise_signal(signal.SIGUSR1) or others, 60)
-        out.write({"day": 2}, step=2, timeout=SECONDS)
-        signalling.result()
-    assert [it["day"] for it in drain(a.reader("s", cursor="x"))] == [0, 1, 2]
+        signal_soon()
+        out.write({"day": 3}, step=3, timeout=SECONDS)
+    assert [it["day"] for it in readings[0].result(SECONDS)] == [0, 1, 2, 3]
 
 
 def test_tasks_that_wait_for_their_turn_are_woken_once_and_in_order(a, monkeypatch):

@@ -1,16 +1,14 @@
 """A checkpoint that is published after a team's step never gets ahead of that step."""
 
 import asyncio
-import signal
 
 import pytest
 
 import moorings
 import moorings.aio
 from arrays.test_teams import SECONDS, on_each
-from streams.test_callers_at_once import handling
+from streams.test_callers_at_once import handling, signal_soon
 from streams.test_team_writers import close, open_writers, row, steps_in, write_rows
-from support import eventually
 from support.open_bugs import begin
 
 
@@ -49,15 +47,15 @@ def test_a_handler_that_lands_in_a_write_to_a_full_stream_can_publish(a):
         out.write({}, step=day, timeout=SECONDS)
 
     def checkpoint():
-        a.publish("checkpoint", 2, timeout=SECONDS)
-        raise SystemExit
-
-    def signal_once_it_waits():
-        eventually(lambda: a.stats()["streams"]["ocean"]["waiting_writers"], SECONDS)
-        signal.raise_signal(signal.SIGUSR1)
+        try:
+            out.flush(timeout=SECONDS)
+        except moorings.Refused:
+            a.publish("checkpoint", 2, timeout=SECONDS)
+            raise SystemExit from None
+        signal_soon()  # The write had yet to begin.
 
     with handling(checkpoint), pytest.raises(SystemExit):
-        begin(signal_once_it_waits)
+        signal_soon()
         out.write({}, step=3, timeout=SECONDS)
     assert a.stats()["streams"]["ocean"]["items"] == 3
 

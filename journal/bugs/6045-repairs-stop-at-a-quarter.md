@@ -12,6 +12,8 @@
 
 **Cost.** After a death, small full clusters take more of the job's memory. A host that is overdrawn by a half can't fetch a value of over three quarters of its store until something is freed.
 
+**What is left.** With the default `--memory`, a store still takes at most three quarters of what is available, and leaves a sixteenth of that for fetches. So three such hosts can replace one only if they are under 93% full.
+
 **Not tried.** An overdraft in a real memory cgroup, beside a worker that grows. The only one at hand was not the project's to divide. The store measures what is free when it takes it, so a worker that grows later can still meet the job's limit.
 
 **Test.** `full_stores_are_repaired_into_all_the_memory_that_is_free`, in `testing/sim/tests/layouts/main.rs`.

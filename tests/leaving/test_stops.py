@@ -197,6 +197,31 @@ def test_a_stop_waits_while_its_mail_is_being_taken(start, connect, tmp_path):
             leaver.kill()
 
 
+@pytest.mark.slow
+@isolated
+def test_a_stop_waits_while_the_bytes_of_a_sent_put_are_moving(start, connect, tmp_path):
+    cluster = start(1, memory="64MiB")
+    address, receiver = f"{cluster.directory}/leaver", connect(cluster.nodes[0])
+    words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--join={cluster.join}", "--memory=64MiB"]
+    words += [f"--socket={address}", f"--secret-file={cluster.secret_file}", "--exit-with-stdin"]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as leaver:
+        try:
+            assert leaver.stdout.readline()
+            shell("""
+                ip link set lo mtu 1500
+                tc qdisc add dev lo root tbf rate 12mbit burst 64k latency 20ms
+            """)
+            with moorings.connect(address) as sender:
+                sender.send(receiver.id, sender.put_async(value := bytes(9 * MB)))
+                before = bytes_on_loopback()
+                eventually(lambda: bytes_on_loopback() > before + MB)
+                # It has 2 s of patience, and the rest takes over 5 s.
+                leaver.stdin.close()
+                assert receiver.recv(timeout=60).body.fetch(timeout=60) == value
+        finally:
+            leaver.kill()
+
+
 # A stop gives up though full hosts go on taking turns.
 @pytest.mark.slow
 def test_a_stop_gives_up_though_two_full_hosts_take_turns(start, connect):

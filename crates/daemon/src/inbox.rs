@@ -53,6 +53,7 @@ pub enum Input {
     SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
     /// For a drain.
     UnreachableTargets(mpsc::Sender<Vec<String>>),
+    StrandedValues(mpsc::Sender<usize>),
     SentPuts(mpsc::Sender<BTreeSet<(u32, CallId)>>),
     /// It leaves out what waits for those.
     SentMail(mpsc::Sender<SentMail>),

@@ -69,6 +69,9 @@ impl Dispatcher {
             Input::UnreachableTargets(reply) => {
                 _ = reply.send(operations::unreachable_targets(&self.host, &self.transport));
             }
+            Input::StrandedValues(reply) => {
+                _ = reply.send(self.host.node().map_or(0, Node::stranded_values));
+            }
             Input::SentPuts(reply) => {
                 self.serve_workers();
                 _ = reply.send(self.host.node().map(Node::sent_puts).unwrap_or_default());

@@ -357,8 +357,8 @@ impl Dispatcher {
                 self.call_handler().warn_if_unstoppable(call);
             }
         }
-        if let Some((since, _)) = self.calls.puts.first_in_line() {
-            self.host.node_mut().into_iter().for_each(|node| node.note_waiting_put(since));
+        if let Some((since, len)) = self.calls.puts.first_in_line() {
+            self.host.node_mut().into_iter().for_each(|node| node.note_waiting_put(since, len));
         }
         self.warn_of_no_room();
         self.links.mend(&self.host, self.now);

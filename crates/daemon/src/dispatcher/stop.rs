@@ -3,7 +3,7 @@
 
 use std::{io, time::Duration};
 
-use moorings_protocol::leaving::Patience;
+use moorings_protocol::{Node, leaving::Patience};
 use tracing::warn;
 
 use super::Dispatcher;
@@ -61,6 +61,9 @@ impl Dispatcher {
             (0, _) => "messages that have yet to reach their hosts".into(),
             (values, _) => format!("what may be the last copies of up to {values} values"),
         };
+        if let Some(at) = self.host.node().and_then(Node::sent_puts_moved_at) {
+            handover.note_advance(at);
+        }
         let may_wait = handover.may_wait(self.now, copies, mail);
         let standing = self.log.standing();
         if !may_wait || standing.has_halted() {

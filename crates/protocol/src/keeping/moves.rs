@@ -7,8 +7,8 @@
 //! Invariants:
 //!
 //! - A move is a repair, so a keeper goes only once its successor has everything. One that meets any trouble is called off.
-//! - The taker ends less full than the giver began, by the groups that each is a keeper of. A repair that is stuck counts
-//!   too, but only once on each host. So moves end unless puts go on.
+//! - The taker ends less full than the giver began, by the groups that each is a keeper of, and any put that waits there.
+//!   A repair that is stuck counts too, but only once on each host. So moves end unless puts go on.
 //! - A host asks the same few others each time, and less often while that is of no use.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
@@ -21,6 +21,8 @@ use crate::{
 
 /// Room that is about to be freed is back by then.
 const NEEDED_FOR: Duration = Duration::from_secs(1);
+/// The driver tells of a waiting put several times in this.
+const SIZE_COUNTS_FOR: Duration = Duration::from_millis(500);
 const PUT_COUNTS_FOR: Duration = Duration::from_secs(2);
 pub(super) const ANSWERS_WITHIN: Duration = Duration::from_millis(250);
 /// How long a newcomer may put off saying that it is full. Until it does, its owner tries no other host.
@@ -60,6 +62,8 @@ pub(super) struct Moves {
     /// Present while this host needs room.
     giving: Option<Giving>,
     put_waits_until: Time,
+    /// The size of the put that has waited longest, and until when that is known.
+    waiting: (u64, Time),
     /// A copy that has moved may stay as a spare. By then a repair has had that evicted.
     room_is_back_at: Time,
     /// Each group that has been unable even to overdraw this host, with the view in which that turn began, and when.
@@ -148,9 +152,15 @@ impl Keeper {
         replicas.map(|(_, replica)| replica.values.bytes()).fold(0, u64::saturating_add)
     }
 
-    pub fn note_waiting_put(&mut self, since: Time, now: Time) {
+    pub fn note_waiting_put(&mut self, since: Time, len: u64, now: Time) {
         self.shedding.note_waiting_put(since, now);
+        self.moves.waiting = (len, now + SIZE_COUNTS_FOR);
         self.moves.put_waits_until = now + PUT_COUNTS_FOR;
+    }
+
+    /// They count in how full this host is, as a giver and as a taker.
+    pub(super) fn waiting_bytes(&self, now: Time) -> u64 {
+        if now < self.moves.waiting.1 { self.moves.waiting.0 } else { 0 }
     }
 
     pub(super) fn has_waiting_put(&self, now: Time) -> bool {
@@ -283,7 +293,8 @@ impl Keeper {
         giving: &Giving,
         answers: &BTreeMap<NodeId, Option<Occupancy>>,
     ) -> Option<(GroupId, NodeId)> {
-        let (kept_bytes, store_bytes) = (self.bytes_to_keep(cx), cx.settings().capacity);
+        let kept_bytes = self.bytes_to_keep(cx).saturating_add(self.waiting_bytes(cx.now()));
+        let store_bytes = cx.settings().capacity;
         let own = Occupancy { kept_bytes, store_bytes, ..Occupancy::default() }.share_with(0);
         let below_share = own.saturating_sub(if need == Need::Laden { LEAST_GAIN } else { 0 });
         let mut choices = Vec::new();

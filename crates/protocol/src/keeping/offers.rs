@@ -49,7 +49,8 @@ impl Keeper {
     }
 
     /// That of the fullest host. A put that waits here has had all the spares evicted that can be.
-    pub fn take_an_offer(&mut self, cx: &mut Context, own: Occupancy) {
+    pub fn take_an_offer(&mut self, cx: &mut Context, mut own: Occupancy) {
+        own.kept_bytes = own.kept_bytes.saturating_add(self.waiting_bytes(cx.now()));
         let may_evict = !self.has_waiting_put(cx.now());
         let waiting = &mut self.offers.waiting;
         waiting.retain(|_, (Offer { bytes, below_share, .. }, _)| {

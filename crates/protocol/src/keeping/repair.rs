@@ -226,7 +226,10 @@ impl<'a> Repair<'a> {
         if let Some(newcomer) = newcomer.filter(|node| !situation.full.contains_key(node)) {
             let faster = self.faster_than(newcomer, group, situation);
             let present = group.keepers.iter().filter(|keeper| self.cx.is_member(**keeper));
-            let may_be_added = situation.is_newcomer_ready && present.count() < view.copies;
+            // Keepers that are all leaving may have to go without what nobody can get.
+            let has_a_place = present.count() < view.copies
+                || !group.keepers.iter().any(|keeper| view.is_staying(*keeper));
+            let may_be_added = situation.is_newcomer_ready && has_a_place;
             let promotion = may_be_added.then_some(Step::Promote { replacing: None });
             return faster.map(|node| Step::Recruit(Some(node))).or(promotion);
         }

@@ -27,6 +27,17 @@ impl Keeper {
             })
     }
 
+    /// How many values this node's disk fails to give, of which it has the only copy.
+    pub fn stranded_values(&self) -> usize {
+        let stranded = |replica: &Replica| match &replica.role {
+            Role::Owner(owner) => {
+                replica.values.doubted().iter().filter(|it| owner.backups_of(**it) == 0).count()
+            }
+            _ => 0,
+        };
+        self.replicas.values().map(stranded).sum()
+    }
+
     fn is_taking_copies_away(&self, cx: &Context) -> bool {
         cx.is_stopping() && !self.charges(cx).is_empty()
     }

@@ -43,6 +43,11 @@ impl Patience {
         }
     }
 
+    /// For progress that no count shows.
+    pub fn note_advance(&mut self, at: Time) {
+        self.advanced_at = self.advanced_at.max(at);
+    }
+
     /// For a stop. Takes what is left to hand over, and says whether to go on waiting for it.
     pub fn may_wait(&mut self, now: Time, copies: LastCopies, mail: usize) -> bool {
         if mail < replace(&mut self.left, mail) || copies.has_advanced {

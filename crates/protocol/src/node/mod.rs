@@ -489,7 +489,7 @@ impl Node {
                 }
             }
             Message::AskRoom => self.tell_room(from),
-            Message::Room(room) => self.keeper.on_room(cx, from, room),
+            Message::Room(room) => self.on_room(from, room),
             Message::Offer(offer) => self.keeper.on_offer(cx, from, offer),
             Message::Shuffle(rooms) => self.keeper.on_shuffle(cx, rooms),
             Message::AskHeir => {

@@ -9,6 +9,11 @@ use crate::{
 };
 
 impl Node {
+    /// When the bytes of a put last moved, while a message waits for some put.
+    pub fn sent_puts_moved_at(&self) -> Option<crate::Time> {
+        self.pledges.awaited().next().and_then(|_| self.puts.last_pull())
+    }
+
     pub(crate) fn tell_progress(&mut self, to: NodeId, word: Word) {
         self.cx.tell(to, Message::Progress(word.into()));
         self.route_signals();

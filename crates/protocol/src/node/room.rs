@@ -19,9 +19,9 @@ impl Node {
         self.puts.own_bytes().saturating_add(len) <= self.cx.settings().capacity / 2
     }
 
-    /// A put here has waited for room since then, and none for longer. Say so again for as long as one does.
-    pub fn note_waiting_put(&mut self, since: Time) {
-        self.keeper.note_waiting_put(since, self.cx.now());
+    /// A put here has waited for so much room since then, and none for longer. Say so again for as long as one does.
+    pub fn note_waiting_put(&mut self, since: Time, len: u64) {
+        self.keeper.note_waiting_put(since, len, self.cx.now());
     }
 
     /// For a put that can't be made again, and that alone keeps the backup of `value` out of this host. If the
@@ -51,6 +51,11 @@ impl Node {
         self.route_signals();
     }
 
+    /// How many values this host's disk fails to give, and no other has. No drain can end while there are any.
+    pub fn stranded_values(&self) -> usize {
+        self.keeper.stranded_values()
+    }
+
     /// For a drain that began in that view, and has been undone.
     pub fn take_places_back(&mut self, before: &View) {
         crate::keeping::take_places_back(&mut self.cx, before);
@@ -63,11 +68,17 @@ impl Node {
         self.keeper.review_shedding(&self.cx, |value| self.holdings.is_held(value));
         self.keeper.review_moves(&mut self.cx, health);
         self.keeper.review_shuffles(&mut self.cx, health);
+        self.puts.look_for_room(&mut self.cx, health);
         if self.keeper.review_offers(&self.cx) {
             let own = self.occupancy();
             self.keeper.take_an_offer(&mut self.cx, own);
         }
         self.route_signals();
+    }
+
+    pub(super) fn on_room(&mut self, from: NodeId, room: Occupancy) {
+        self.keeper.on_room(&mut self.cx, from, room);
+        self.puts.on_room(&mut self.cx, from, room);
     }
 
     pub(super) fn tell_room(&mut self, asker: NodeId) {

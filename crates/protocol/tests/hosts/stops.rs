@@ -204,3 +204,29 @@ fn a_stop_that_is_cut_short_waits_for_no_company() {
     });
     assert!(!may_wait);
 }
+
+/// The first host's worker sends the last's a put that is still to be saved.
+fn send_a_put(hosts: &mut Hosts) {
+    hosts.are_pulls_held = true;
+    let node = hosts.all[0].node_mut();
+    node.pledge(worker(0), CallId(0)).unwrap();
+    node.put(worker(0), CallId(0), 100 << 20).unwrap();
+    let pledge = Handle { value: ValueId::pledge(CallId(0)), size: 0, is_body: false };
+    hosts.send(0, hosts.all.len() - 1, &[pledge], Vec::new());
+    hosts.run(STEP * 2);
+}
+
+/// Bug 6205.
+#[test]
+fn a_sent_put_goes_round_a_backup_that_leaves() {
+    let mut hosts = Hosts::new(5);
+    send_a_put(&mut hosts);
+    let backup = hosts.pulls.keys().next().unwrap().0;
+    _ = hosts.all[0].host.hand_over();
+    hosts.all[backup].host.leave();
+    hosts.run_watching(seconds(3), |hosts| _ = hosts.all[0].host.hand_over());
+    hosts.are_pulls_held = false;
+    hosts.run(seconds(2));
+    let result = hosts.take_result(0);
+    assert!(matches!(result, Some(Ok(Outcome::Handle(_)))), "{result:?}");
+}

@@ -123,15 +123,15 @@ impl Cluster {
         let has_room = stretch.is_some();
         unsaved.extend(stretch.map(|it| (request.call, it.into())));
         if !has_room {
-            self.note_waiting_put(machine, request.since);
+            self.note_waiting_put(machine, request.since, request.len);
         }
         has_room
     }
 
     /// `since` is on the simulator's clock, and a node has its own.
-    pub fn note_waiting_put(&mut self, machine: usize, since: Time) {
+    pub fn note_waiting_put(&mut self, machine: usize, since: Time, len: u64) {
         let since = since + self.process(machine).clock_ahead;
-        self.call(machine, |node| node.note_waiting_put(since));
+        self.call(machine, |node| node.note_waiting_put(since, len));
     }
 
     pub fn give_up_on_room(&mut self, machine: usize) {

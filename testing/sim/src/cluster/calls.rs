@@ -159,8 +159,8 @@ impl Cluster {
         calls.progress.review(host, now);
         let Some((node, rooms)) = host.node_mut().zip(rooms.as_mut()) else { return };
         rooms.admission.forget_puts_unless(|key| calls.has(key));
-        if let Some((since, _)) = calls.puts.first_in_line() {
-            node.note_waiting_put(since + *clock_ahead);
+        if let Some((since, len)) = calls.puts.first_in_line() {
+            node.note_waiting_put(since + *clock_ahead, len);
         }
         let mut due = Vec::from_iter(calls.puts.deadlines(&calls.progress));
         due.sort_unstable();

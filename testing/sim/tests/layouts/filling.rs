@@ -165,3 +165,26 @@ fn a_value_that_is_shed_outlives_any_host_of_its_move() {
     let struck = (0..count).into_par_iter().filter(|seed| strike_a_shedding(*seed)).count();
     assert!(struck as u64 >= count / 3, "only {struck} moves were struck");
 }
+
+/// Bug 6044.
+#[test]
+fn one_backup_makes_way_for_a_put_that_is_larger() {
+    let mut scene = Scene::new(0, Settings::default(), &[given(CAPACITY); 4], 0);
+    scene.boot(0..4);
+    assert!(scene.put(0, 28 * MB, None, seconds(1)));
+    let backup = scene.places()[0].iter().copied().find(|machine| *machine != 0).unwrap();
+    assert!(scene.put(backup, 40 * MB, None, seconds(20)));
+    assert!(scene.is_whole());
+}
+
+/// Bug 6046.
+#[test]
+fn a_put_finds_the_only_other_host_that_has_room_for_it() {
+    for other in [1, 9, 20, 29] {
+        let mut memories = [given(16 * MB); 30];
+        (memories[0], memories[other]) = (given(CAPACITY), given(CAPACITY));
+        let mut scene = Scene::new(0, Settings::default(), &memories, 0);
+        scene.boot(0..30);
+        assert!(scene.put(0, 25 * MB, None, seconds(20)), "host {other} was not found");
+    }
+}

@@ -92,7 +92,7 @@ impl Scene {
     ) -> Option<T> {
         let since = self.cluster.now;
         (0..time.as_millis()).find_map(|_| {
-            self.cluster.note_waiting_put(machine, since);
+            self.cluster.note_waiting_put(machine, since, 0);
             self.wait(Duration::from_millis(1));
             find(self)
         })

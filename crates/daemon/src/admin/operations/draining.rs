@@ -107,6 +107,9 @@ impl Cluster<'_> {
                     if view.is_staying(me) && !self.log.standing().has_leader() {
                         return Err(no_leader());
                     }
+                    if let Some(count @ 1..) = self.inbox.ask(Input::StrandedValues) {
+                        return Err(unreadable(count));
+                    }
                     if self.lacks_room()? {
                         return Err(no_room());
                     }
@@ -193,6 +196,14 @@ fn no_room() -> Failure {
     let message = "the drain is undone, since the other hosts have no room for the copies; keep \
                    less, or add a host";
     Failure::new(FailureKind::StoreFull, message)
+}
+
+fn unreadable(count: usize) -> Failure {
+    let message = format!(
+        "the drain is undone, since this host's spill disk does not give {count} values that no \
+         other host has; mend the disk or drop them, and drain it again"
+    );
+    Failure::new(FailureKind::Unavailable, message)
 }
 
 fn no_leader() -> Failure {

@@ -68,6 +68,10 @@ impl Aims {
         self.backups.contains(&consumer) || self.missed.contains(&consumer)
     }
 
+    pub fn awaits_a_group(&self) -> bool {
+        !self.missed.is_empty()
+    }
+
     /// No group is ever closed, so neighbours that come and go must leave half of them to puts that are aimed.
     pub fn can_spare_a_group_for(&self, cx: &Context, consumer: NodeId) -> bool {
         self.backups.contains(&consumer) || self.learned.len() < most_groups(cx) / 2
@@ -119,7 +123,7 @@ impl Aims {
     }
 
     /// Where there are several racks, a backup must be in another.
-    fn deserves_a_group(&self, cx: &Context, consumer: NodeId) -> bool {
+    pub fn deserves_a_group(&self, cx: &Context, consumer: NodeId) -> bool {
         let (view, me) = (cx.view(), cx.me());
         let has_other_racks = || self.backups.iter().any(|backup| view.racks_differ(me, *backup));
         view.copies > 1

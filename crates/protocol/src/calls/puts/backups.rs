@@ -106,6 +106,11 @@ impl Backups {
         self.update(backup, |record| record.last_pulling_at = now);
     }
 
+    /// When any backup last said that it was pulling.
+    pub fn last_pull(&self) -> Option<Time> {
+        self.records.values().map(|record| record.last_pulling_at).max()
+    }
+
     /// A quick one says nothing, since quick and slow come mixed.
     pub fn note_saved(&mut self, cx: &Context, took: Duration) {
         if took > self.slowness(cx.now()).max(cx.settings().hedge_after / 2) {

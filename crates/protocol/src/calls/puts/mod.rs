@@ -12,6 +12,7 @@ mod aims;
 mod backups;
 mod guesses;
 mod habits;
+mod search;
 mod sizes;
 
 use std::{
@@ -63,6 +64,8 @@ pub(crate) struct Puts {
     awaited_room_in: u64,
     /// When this node may next ask another host's put to give way. Thousands of its own may be waiting for that.
     next_request: Time,
+    /// When it may next [`search`] for a backup that has room.
+    next_search: Time,
 }
 
 const ROOMY_GROUP_WITHIN: Duration = Duration::from_secs(1);
@@ -130,7 +133,7 @@ impl Put {
         let staying = view.members.keys().filter(|node| view.is_staying(**node));
         if self.attempts.iter().any(|value| can_save(cx, &view.groups[&value.group()])) {
             None
-        } else if !cx.stays() {
+        } else if !view.is_staying(cx.me()) {
             Some(Reason::Draining)
         } else {
             (staying.count() < view.copies).then_some(Reason::NoBackup)
@@ -573,6 +576,10 @@ impl Puts {
         self.sizes.total()
     }
 
+    pub fn last_pull(&self) -> Option<Time> {
+        self.backups.last_pull()
+    }
+
     pub fn is_open(&self, key: CallKey) -> bool {
         self.puts.contains_key(&key)
     }
@@ -679,7 +686,7 @@ impl Puts {
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
-            .filter(|(_, group)| cx.stays() && can_save(cx, group))
+            .filter(|(_, group)| view.is_staying(cx.me()) && can_save(cx, group))
             .min_by_key(|(id, group)| {
                 (rank(group), self.sizes.excess(cx, *id, put.size), self.sizes.last_turn(cx, *id))
             })

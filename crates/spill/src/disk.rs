@@ -86,7 +86,7 @@ impl Disk {
         Ok(Some(spilled))
     }
 
-    /// False from a read that fails or hangs, until the disk has taken a new block and given it back.
+    /// False from a read that goes wrong, until the disk has taken a new block and given it back.
     pub fn is_trusted(&self) -> bool {
         !self.home.needs_trial.load(Relaxed)
     }

@@ -102,11 +102,15 @@ impl Files {
 
     /// Whether the disk takes a new block, and gives it back. That may be one of the margin's.
     pub fn passes_trial(&self) -> bool {
-        let mut block = Buffer::default();
+        let [mut block, mut back] = [Buffer::default(), Buffer::default()];
         block.resize(BLOCK_BYTES);
+        back.resize(BLOCK_BYTES);
+        // A block that was never written reads as zeros.
+        block.bytes().fill(0xa5);
         let trial =
             self.next_stretch(BLOCK_BYTES as u64).and_then(|new| new.allocate().map(|()| new));
-        trial.is_ok_and(|new| new.write(0, &mut block).is_ok() && new.read(0, &mut block).is_ok())
+        trial.is_ok_and(|new| new.write(0, &mut block).is_ok() && new.read(0, &mut back).is_ok())
+            && block.bytes() == back.bytes()
     }
 
     /// Beyond the margin. `None` if no file could be made there.

@@ -130,42 +130,42 @@ impl Scrub {
         }
         if let Some(copy) = failed {
             match self.is_sound(&copy, false) {
-                true => copy.upgrade().into_iter().for_each(|copy| copy.note_recovery()),
-                false => self.failed.push(copy, CHECK_FAILED_EVERY),
+                Some(true) => copy.upgrade().into_iter().for_each(|copy| copy.note_recovery()),
+                _ => self.failed.push(copy, CHECK_FAILED_EVERY),
             }
         }
         if let Some(copy) = next {
             let began = awake_time();
             let is_trusted = copy.upgrade().is_some_and(|it| !it.has_failed() && !it.is_damaged());
-            if is_trusted && !self.is_sound(&copy, is_hurried) && copy.strong_count() > 0 {
+            if is_trusted && self.is_sound(&copy, is_hurried) == Some(false) {
                 self.in_vain += awake_time().saturating_sub(began).min(HUNG_AFTER);
             }
             self.all.push(copy, CHECK_EVERY);
         }
     }
 
-    /// It holds the copy for one chunk at a time, so that a dropped one soon leaves the disk.
-    fn is_sound(&mut self, copy: &Weak<Spilled>, is_hurried: bool) -> bool {
-        let Some(size) = copy.upgrade().map(|copy| copy.size() as usize) else { return false };
+    /// It holds the copy for one chunk at a time, so that a dropped one soon leaves the disk. That gives
+    /// `None`, unless it was found bad first.
+    fn is_sound(&mut self, copy: &Weak<Spilled>, is_hurried: bool) -> Option<bool> {
+        let size = copy.upgrade()?.size() as usize;
         let counted = size.clamp(LEAST_COUNTED_BYTES, CHUNK_BYTES);
         let counted = if is_hurried { 0 } else { counted };
         let pause = Duration::from_secs_f64(counted as f64 / MOST_BYTES_PER_S);
-        let is_sound = (0..size.div_ceil(CHUNK_BYTES)).all(|index| {
+        for index in 0..size.div_ceil(CHUNK_BYTES) {
             let began = awake_time();
-            let verdict = copy.upgrade().map(|copy| self.check(copy, index, Look::First));
-            if verdict == Some(Verdict::Differs) {
+            let verdict = self.check(copy.upgrade()?, index, Look::First);
+            if verdict == Verdict::Differs {
                 self.differing.push_back((awake_time() + READ_AGAIN_AFTER[1], copy.clone(), index));
             }
-            let is_sound = verdict == Some(Verdict::Sound);
+            if verdict != Verdict::Sound {
+                thread::sleep(pause);
+                return Some(false);
+            }
             // A slow disk has as long again for its real work.
-            let took = if is_sound { awake_time().saturating_sub(began) } else { Duration::ZERO };
-            thread::sleep(pause.max(took));
-            is_sound
-        });
-        if is_sound {
-            self.in_vain = Duration::ZERO;
+            thread::sleep(pause.max(awake_time().saturating_sub(began)));
         }
-        is_sound
+        self.in_vain = Duration::ZERO;
+        Some(true)
     }
 
     fn check(&mut self, copy: Arc<Spilled>, index: usize, look: Look) -> Verdict {

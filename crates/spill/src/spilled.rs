@@ -151,7 +151,7 @@ impl Spilled {
             Some(Ok(true)) => return Verdict::Sound,
             Some(Ok(false)) if look == Look::First => return Verdict::Differs,
             Some(Ok(false)) => {
-                if self.load_with(index, buffer, &READ_AGAIN_AFTER[..1]).is_ok() {
+                if self.load_with(index, buffer, &[Duration::ZERO]).is_ok() {
                     return Verdict::Sound;
                 }
             }
@@ -257,6 +257,8 @@ impl Spilled {
                 _ = self.home.scrub.send(Errand::Failed(Arc::downgrade(self)));
             }
             None if !self.is_damaged.swap(true, Relaxed) => {
+                // It may be keeping nothing that is written, and must then get no mended copy.
+                self.home.passes_trial();
                 warn!("the spilled copy of {value} is damaged: it does not match its checksum");
             }
             _ => return,

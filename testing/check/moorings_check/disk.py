@@ -81,6 +81,7 @@ class Disk:
         self.is_full: Callable[[], bool] = lambda: False
         self.fails_reads: Callable[[], bool] = lambda: False
         self.is_bad_block: Callable[[int], bool] = lambda _offset: False
+        self.forgets_writes: Callable[[], bool] = lambda: False
         self.delay_s: Callable[[], float] = lambda: 0.0
         self._seccomp, *self._calls = _CALLS[platform.machine()]
         self._ours, self._theirs = socket.socketpair()
@@ -110,7 +111,7 @@ class Disk:
 
     def _answer(self, listener: int, question: bytes) -> None:
         id, thread, _, call, _, _, *arguments = struct.unpack_from("QIIiIQQQQQ", question)
-        descriptor, mode, _, offset = arguments
+        descriptor, mode, length, offset = arguments
 
         def reply(error: int = 0) -> None:
             with contextlib.suppress(OSError):
@@ -128,6 +129,8 @@ class Disk:
         elif self.is_full() and (call == write or call == allocate and mode == 0):
             self.note("disk-refused")
             reply(errno.ENOSPC)
+        elif call == write and self.forgets_writes():
+            fcntl.ioctl(listener, _SEND, struct.pack("QqiI", id, length, 0, 0))
         elif call == read and (self.fails_reads() or self.is_bad_block(offset)):
             self.note("disk-failed")
             reply(errno.EIO)

@@ -250,17 +250,53 @@ def test_a_plot_whose_read_is_interrupted_at_its_last_moment_gets_the_item_again
     del kept
 
 
-def test_an_awaited_read_that_can_not_load_its_body_for_now_takes_nothing(start, connect):
-    nodes = start(3, voters=1).nodes
+def test_an_item_that_is_awaited_while_its_host_is_paused_has_its_body(start, connect):
+    nodes = start(3).nodes
     data = noise(100_000).tobytes()
     with connect(nodes[0]).writer("s", cursors=["x"]) as out:
         out.append(data)
 
+    async def read(reader):
+        while True:
+            with contextlib.suppress(moorings.Timeout):
+                return await reader.read(timeout=0)
+
     async def main():
-        reader, item = await moorings.aio.Worker(connect(nodes[2])).reader("s", cursor="x"), None
-        with paused(nodes[0].pid), contextlib.suppress(moorings.Timeout, moorings.Unavailable):
-            item = await reader.read(timeout=0)
-        item = item or await reader.read(timeout=SECONDS)
+        reader = await moorings.aio.Worker(connect(nodes[2])).reader("s", cursor="x")
+        with paused(nodes[0].pid):
+            reading = asyncio.create_task(read(reader))
+            await asyncio.wait([reading], timeout=1.5)
+        item = await asyncio.wait_for(reading, SECONDS)
         assert (item.body, item.attempt) == (data, 1)
 
     asyncio.run(main())
+
+
+def test_an_awaited_item_that_can_never_be_loaded_can_be_done(start, connect):
+    cluster = start(2, memory="128MiB")
+    with connect(cluster.nodes[0]).writer("s", cursors=["x"]) as out:
+        out.append(bytes(20 << 20))
+    worker = connect(cluster.add_node(memory="16MiB"))
+
+    async def main():
+        reader = await moorings.aio.Worker(worker).reader("s", cursor="x")
+        item = await reader.read(timeout=SECONDS)
+        with pytest.raises(moorings.StoreFull):
+            _ = item.body
+        await item.done()
+        assert await reader.read(timeout=SECONDS) is None
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_teams", [False, True])
+def test_closing_a_writer_whose_stream_has_gone_is_refused(a, is_teams):
+    opener = moorings.Team(a, [a.id]) if is_teams else a
+    closed, out = (opener.writer(name, cursors=["x"]) for name in "st")
+    closed.close(timeout=SECONDS)
+    for name in "st":
+        a.unpublish(name)
+    for _ in range(2):
+        closed.close(timeout=SECONDS)
+        with pytest.raises(Refused, match="unpublished"):
+            out.close(timeout=SECONDS)

@@ -2,9 +2,12 @@
 //!
 //! Each call that can wait takes `is_async`, and then gives a [`Call`] in place of its result.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use moorings_arrays::{KnownLayouts, ReceivedStep};
@@ -152,10 +155,11 @@ impl StreamReader {
         let read = move |reader: &Arc<streams::Reader>, wait: Wait| {
             let Some(item) = reader.read(wait)? else { return Ok(None) };
             let unseen = Unseen(item.clone(), AtomicBool::new(true));
-            match load(&item, &layouts, wait.for_at_least(std::time::Duration::from_secs(1))) {
+            // An event loop's `body` can't try again, so it gets the time that a blocking one would have.
+            let wait =
+                if is_async { Wait::FOREVER } else { wait.for_at_least(Duration::from_secs(1)) };
+            match load(&item, &layouts, wait) {
                 Err(error) if error.kind == ErrorKind::Interrupted => Err(error),
-                // No later call could try again without holding up the event loop.
-                Err(error) if is_async && is_passing(&error) => Err(error),
                 contents => Ok(Some(StreamItem { item, contents, layouts, unseen })),
             }
         };
@@ -264,10 +268,6 @@ enum Loaded {
     Object(Arc<Contents>),
     /// Its tiles are held only when they are read.
     Step(Arc<ReceivedStep>),
-}
-
-fn is_passing(error: &client::Error) -> bool {
-    matches!(error.kind, ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::StoreFull)
 }
 
 fn load(item: &streams::Item, layouts: &KnownLayouts, wait: Wait) -> client::Result<Loaded> {

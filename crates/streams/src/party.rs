@@ -76,11 +76,11 @@ impl Party {
         }
     }
 
-    /// It takes effect even if the wait runs out, and can be repeated.
-    pub fn close(&self, wait: Wait) -> Result<()> {
+    /// It takes effect even if the wait runs out, and can be repeated. It is refused if the party was not open.
+    pub fn close(&self, wait: Wait) -> Result<Answer> {
         let mut call = self.ask(Request::Close, Vec::new())?;
         self.is_closed.store(true, Relaxed);
-        call.reply(LOG, for_cluster(wait))?.map(drop)
+        call.reply(LOG, for_cluster(wait))?.map(|reply| reply.answer)
     }
 
     pub fn abort(&self) {

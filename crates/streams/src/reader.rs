@@ -111,7 +111,10 @@ impl Reader {
     pub fn close(&self, wait: Wait) -> Result<()> {
         let party = &self.shared.party;
         // One whose worker has ended has given all back already.
-        party.close(wait).or_else(|error| party.worker.check().map_or(Ok(()), |()| Err(error)))
+        party
+            .close(wait)
+            .map(drop)
+            .or_else(|error| party.worker.check().map_or(Ok(()), |()| Err(error)))
     }
 
     /// The same, without waiting.

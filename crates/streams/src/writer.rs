@@ -13,7 +13,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Mutex, MutexGuard,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -46,6 +46,8 @@ pub struct Writer {
     party: Party,
     last_step: Option<i64>,
     excess: AtomicU32,
+    /// A `Close` of its own has been sent, and not refused.
+    may_have_closed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -117,6 +119,7 @@ impl Writer {
             party,
             last_step,
             excess: reply.excess.into(),
+            may_have_closed: false.into(),
         })
     }
 
@@ -236,14 +239,21 @@ impl Writer {
             && self.first.try_take().is_some_and(|it| it.is_none())
     }
 
-    /// Flushes first, and stays open if that fails. It can be repeated.
+    /// Flushes first, and stays open if that fails. It can be repeated. It is refused if something else has closed it.
     pub fn close(&self, wait: Wait) -> Result<()> {
         if !self.party.is_closed() {
             self.flush(wait)?;
         } else if self.worker().check().is_err() {
             return Ok(());
         }
-        self.party.close(wait)
+        let is_repeat = self.may_have_closed.swap(true, Relaxed);
+        match self.party.close(wait)? {
+            answer if answer == Answer::Done || is_repeat => Ok(()),
+            refusal => {
+                self.may_have_closed.store(false, Relaxed);
+                Err(self.party.explain(refusal))
+            }
+        }
     }
 
     /// Closes it as a death would, without waiting. What is not confirmed may be lost.

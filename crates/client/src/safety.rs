@@ -31,7 +31,7 @@ impl Worker {
         let session = self.session();
         let has_mail = session.check_with_node().is_ok()
             && session.with_outbox(|it| !it.unflushed.unsecured_hosts(self.host()).is_empty());
-        let Some(cause) = session.close(wait).flatten().err().filter(|_| has_mail) else {
+        let Some(cause) = session.close(wait).and_then(|it| it).err().filter(|_| has_mail) else {
             return Ok(());
         };
         if lacks_a_third(&cause) {

@@ -73,6 +73,18 @@ def test_a_warning_that_a_script_has_passed_on_is_not_repeated(folder):
     assert saved_day(folder) == 2
 
 
+def test_a_model_does_not_get_a_warning_that_its_script_has_dealt_with(folder):
+    script = """trap 'echo SIGUSR2' USR2; "$@" <&0 & wait; wait"""
+    with SteeredJob(folder, script) as job:
+        job.warn(signal.SIGUSR2)
+        job.publish(1)
+        job.warn(signal.SIGTERM)
+        job.await_saying("saved 1 name")
+        job.publish(2)
+        job.end(128 + signal.SIGTERM)
+    assert saved_day(folder) == 2
+
+
 def test_a_model_that_outlives_its_script_is_waited_for_only_so_long(folder):
     with SteeredJob(folder, SCRIPTS_THAT_END["dies"], MOORINGS_SAVE_PATIENCE="1") as job:
         job.publish(1)

@@ -175,7 +175,7 @@ def saver_here(node: str) -> Saver:
 
 
 def start_native(verb: list[str], node: str, folder: str, stdin: int) -> subprocess.Popen[bytes]:
-    words = ["moorings", *verb, "--as-checkpoint", f"--node={node}", "--", folder]
+    words = ["moorings", verb[0], "--as-checkpoint", *verb[1:], f"--node={node}", "--", folder]
     return subprocess.Popen(words, stdin=stdin, stdout=sys.stderr, **own_release())
 
 

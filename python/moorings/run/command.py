@@ -63,7 +63,10 @@ class Command:
         # The command, and after it those of its descendants that have outlived their parents.
         self._running: set[int] = set()
         self._met: set[int] = set()
+        # The latest is last.
         self._warnings: dict[int, Reach] = {}
+        # These came before it had started, so it has not had them, whoever else has.
+        self._missed: set[int] = set()
         self._sent_by_itself: set[int] = set()
         # What has killed one of its processes has not been passed on by that one.
         self._fatal: set[int] = set()
@@ -76,6 +79,7 @@ class Command:
         self._witnesses.close()
 
     def run(self) -> int:
+        self._missed = WARNINGS & signal.sigpending()
         try:
             child = os.posix_spawnp(
                 self._words[0],
@@ -126,7 +130,8 @@ class Command:
         self._fatal |= {-it for it in codes.values()}
         for orphan in orphans - ended - self._met:
             with contextlib.suppress(ProcessLookupError, PermissionError):
-                if any([self._warn(orphan, *it) for it in self._warnings.items()]):
+                # An earlier warning has been dealt with, and might only kill it.
+                if self._warn(orphan, *list(self._warnings.items())[-1]):
                     self._running.add(orphan)
         self._met |= orphans
         self._running -= ended
@@ -174,7 +179,11 @@ class Command:
             reach = self._note(arrived)
             for process in self._running:
                 with contextlib.suppress(ProcessLookupError):
-                    pass_on(arrived, reach, process)
+                    if arrived.si_signo in self._missed:
+                        os.kill(process, arrived.si_signo)
+                    else:
+                        pass_on(arrived, reach, process)
+            self._missed.discard(arrived.si_signo)
             if arrived.si_signo == signal.SIGTSTP:
                 self._suspend()
         return arrived
@@ -193,6 +202,7 @@ class Command:
         if is_heeded and is_own:
             self._sent_by_itself.add(number)
         elif is_heeded:
+            self._warnings.pop(number, None)
             self._warnings[number] = reach
         return reach
 

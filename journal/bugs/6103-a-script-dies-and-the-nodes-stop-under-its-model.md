@@ -6,7 +6,7 @@
 
 **Cause.** The launcher knew only its own child.
 
-**Fix.** The launcher is now a subreaper, so the command's orphans become its children. After a warning it saves at once, warns those that have not had the signal, waits up to 300 s for them, and saves what they publish. The page on [the end of a job](../decisions/the-end-of-a-job.md) says who is warned, and why.
+**Fix.** With `--checkpoint` the launcher is now a subreaper, so the command's orphans become its children. After a warning it saves at once, warns those that have not had the signal, waits up to 300 s for them, and saves what they publish. The page on [the end of a job](../decisions/the-end-of-a-job.md) says who is warned, and why.
 
 **What went wrong on the way.** The orphans of the nodes' processes are adopted too, such as a killed node's janitor. The first version reaped one twice, and the job ended with `No child processes`. Three old tests showed that before it was merged.
 

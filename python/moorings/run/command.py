@@ -56,10 +56,12 @@ class Command:
         if signal.getsignal(signal.SIGTSTP) != signal.SIG_IGN:
             self._awaited.add(signal.SIGTSTP)
         self._mask = signal.pthread_sigmask(signal.SIG_BLOCK, self._awaited)
-        processes.adopt_orphans()
+        self._not_its: set[int] = set()
+        self._own_children: set[int] = set()
+        if chore:  # Only a job that is saved has any reason to wait for what its command leaves.
+            processes.adopt_orphans()
+            self._not_its, self._own_children = set(processes.descendants()), processes.children()
         self._witnesses = Witnesses()
-        self._not_its = set(processes.descendants()) - self._witnesses.pids
-        self._own_children = processes.children() - self._witnesses.pids
         # The command, and after it those of its descendants that have outlived their parents.
         self._running: set[int] = set()
         self._met: set[int] = set()
@@ -96,7 +98,7 @@ class Command:
         while not os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT):
             is_busy = self._chore and signal.SIGTERM in self._warnings
             arrived = self._take_signal(POLL_SECONDS if is_busy else None)
-            if arrived and arrived.si_signo == signal.SIGCHLD:
+            if self._chore and arrived and arrived.si_signo == signal.SIGCHLD:
                 reap(self._orphans() - {child})
             if self._chore and signal.SIGTERM in self._warnings:
                 self._chore.tend()

@@ -52,6 +52,25 @@ def test_two_tasks_that_append_one_step_at_once_add_one_item_and_hear_of_the_oth
     assert number == 0 and isinstance(error, Refused)
 
 
+def test_a_cancelled_append_whose_step_is_taken_is_refused_once(a):
+    async def main():
+        out = await moorings.aio.Worker(a).writer("s", keep=1, cursors=["x"])
+        await out.append("start", step=0)
+        temp, salt = (asyncio.create_task(out.append(it, step=1)) for it in ("temp", "salt"))
+        await asyncio.sleep(0)
+        salt.cancel()
+        await asyncio.wait([salt])
+        reading = begin(drain, a.reader("s", cursor="x"))
+        assert await temp == 1
+        with pytest.raises(Refused, match=r"given up.*another item as step 1"):
+            await out.flush()
+        assert await out.append("next", step=2) == 2
+        await out.close()
+        return reading
+
+    assert asyncio.run(main()).result(SECONDS) == ["start", "temp", "next"]
+
+
 def test_an_append_that_was_interrupted_is_carried_on_by_one_with_its_step(a, interrupt):
     with a.writer("s", keep=1, cursors=["x"]) as out:
         out.append(a.put(0), step=0)

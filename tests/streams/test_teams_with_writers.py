@@ -10,6 +10,7 @@ import pytest
 import moorings
 from arrays.test_teams import on_each
 from moorings import PeerGone, Refused, Tile
+from streams.test_streams import drain
 from support.open_bugs import begin
 
 # No call comes near this, unless it hangs.
@@ -111,12 +112,32 @@ def test_a_writer_that_is_closed_replaced_or_never_opened_ends_no_other(a, b):
         assert on_each(writers, write_and_flush) == [None] * 2
 
 
-def test_a_failed_run_ends_the_wait_in_a_writer(a, b):
+def test_ranks_whose_run_has_failed_can_still_close_their_writer(a, b):
     teams = teams_of(a, b)
+    plans, writers = chain_of(teams), on_each(teams, lambda it: it.writer("s", cursors=["x"]))
+
+    def fail_and_close(rank):
+        writers[rank].write({}, step=0, timeout=SECONDS)
+        with pytest.raises(Refused):
+            plans[rank].run([0], step=rank, timeout=SECONDS)
+        writers[rank].close(timeout=SECONDS)
+
+    assert on_each([0, 1], fail_and_close) == [None] * 2
+    assert drain(a.reader("s", cursor="x")) == [{}]
+
+
+@pytest.mark.parametrize("then", ["joins again", "closes"])
+def test_a_rank_that_goes_on_from_a_failed_run_ends_the_wait_in_a_writer(a, b, then):
+    teams = join([a, b])
     plans, writers = chain_of(teams), writers_of(teams, "s")
     waiting = begin(write_and_flush, writers[0])
-    with pytest.raises(Refused):
-        plans[1].run([1, 1], timeout=SECONDS)
+    for _ in range(2):
+        with pytest.raises(Refused):
+            plans[1].run([1, 1], timeout=SECONDS)
+    if then == "closes":
+        pytest.raises(Refused, writers[1].close, timeout=SECONDS)
+    else:
+        pytest.raises(moorings.Timeout, moorings.Team.join, b, "model", 1, 2, timeout=0.1)
     assert isinstance(waiting.exception(), Refused)
 
 

@@ -64,6 +64,8 @@ struct Append {
     stage: Stage,
     stowed: Stowed,
     step: Option<(i64, Fingerprint)>,
+    /// Another item has its step, so no later try could add it.
+    is_outdone: bool,
     /// Its keepers confirm it.
     first_value: Option<types::Handle>,
 }
@@ -82,7 +84,7 @@ enum Pause {
     ForRoom(Option<String>),
     /// Another call was still at work, perhaps waiting for room.
     Behind(Error),
-    /// An append whose caller had gone has failed, and stays in line.
+    /// An append whose caller had gone has failed. It stays in line, unless another item has its step.
     Earlier(Error),
     Other(Error),
 }
@@ -182,6 +184,7 @@ impl Writer {
             stage: Stage::Unsent,
             stowed,
             step,
+            is_outdone: false,
             first_value: None,
         });
         drop(line);
@@ -286,15 +289,21 @@ impl Writer {
             let is_own = is_own && append.id == last;
             let outcome = self.advance(append, is_own, wait)?;
             // Or a later flush, perhaps another thread's, would return as if it had been added.
-            let stays = !is_own && outcome.is_err() && matches!(append.stage, Stage::Unsent);
+            let stays = !is_own
+                && !append.is_outdone
+                && outcome.is_err()
+                && matches!(append.stage, Stage::Unsent);
             if !stays {
                 *first = None;
             }
             match outcome {
                 outcome if is_own => return Ok(Some(outcome)),
                 Err(Error { kind, message }) => {
-                    let what = "has yet to be added, so this call did nothing";
-                    let error = Error::new(kind, format!("{EARLIER} {what}: {message}"));
+                    let fate = if stays { "has yet to be added" } else { "has been given up" };
+                    let error = Error::new(
+                        kind,
+                        format!("{EARLIER} {fate}, so this call did nothing: {message}"),
+                    );
                     return Err(Pause::Earlier(error));
                 }
                 Ok(_) => {}
@@ -374,6 +383,7 @@ impl Writer {
             && own.0 == returned.0
             && own != returned
         {
+            append.is_outdone = true;
             return Err(refused(format!(
                 "nothing was added, since this writer has already added another item as step {} of {:?}; give each \
                  item a higher step than the last, or none",

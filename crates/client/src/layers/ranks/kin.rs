@@ -6,9 +6,10 @@
 //! | if this rank | these end |
 //! | --- | --- |
 //! | raises `PeerGone` for a worker | all that have that worker |
-//! | fails a team | its writers |
 //! | leaves a writer without closing it | its team's other writers |
-//! | has done that, and then joins again with no call of the team in between | the team |
+//! | has done that or failed the team, and joins again with no call of the team in between | the team and its writers |
+//!
+//! A team's own failure leaves its writers open, so that the ranks can still close them and keep their output.
 
 use std::{
     mem,
@@ -25,7 +26,7 @@ pub(super) struct Kin(Mutex<Writers>);
 pub(super) struct Writers {
     /// With their streams' names.
     open: Vec<(String, Weak<Ranks>)>,
-    /// Why one has ended since the team's last call.
+    /// Why the team has failed, or one of these has ended since its last call.
     pub lost: Option<Error>,
 }
 
@@ -50,7 +51,7 @@ impl Ranks {
     /// For a worker that is about to join under this name.
     pub fn give_up_joined(worker: &Worker, name: &str) {
         for team in Self::all_of(worker).iter().filter(|it| it.joined_as.as_deref() == Some(name)) {
-            let lost = team.kin.writers().lost.take();
+            let lost = team.kin.writers().lost.clone();
             lost.inspect(|why| team.fail(team.end_for(why)));
         }
     }
@@ -64,15 +65,15 @@ impl Ranks {
             }
         }
         let mut writers = self.kin.writers();
-        let cause = match writers.open.iter().find(|(_, it)| std::ptr::eq(it.as_ptr(), self)) {
-            Some((stream, _)) => format!("the team's writer of {stream:?} has ended"),
-            None if has_failed && !self.is_led => "the team has ended".into(),
-            None => return,
-        };
-        writers.lost = Some(end.why.clone());
+        let own = writers.open.iter().find(|(_, it)| std::ptr::eq(it.as_ptr(), self));
+        let cause = own.map(|(stream, _)| format!("the team's writer of {stream:?} has ended"));
+        if cause.is_some() || has_failed && !self.is_led {
+            writers.lost = Some(end.why.clone());
+        }
+        let Some(cause) = cause else { return };
         let open = mem::take(&mut writers.open);
         drop(writers);
-        let message = format!("{cause}, and so have all its writers: {}", end.why.message);
+        let message = format!("{cause}, and so have its others: {}", end.why.message);
         let why = Error { message, ..end.why.clone() };
         for writer in open.iter().filter_map(|(_, it)| it.upgrade()) {
             writer.leave_alone(writer.end_for(&why), true);

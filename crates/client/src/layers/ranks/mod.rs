@@ -110,6 +110,7 @@ impl Ranks {
         let name = format!("{purpose} of call {call} of {:?}", self.tag);
         let ranks = Self::make(&self.worker, (self.ids.clone(), self.rank), &name, |it| {
             (it.kind, it.is_led, it.kin) = ("writer", true, self.kin.clone());
+            it.joined_as.clone_from(&self.joined_as);
         });
         ranks.enter(None, None);
         ranks
@@ -148,7 +149,7 @@ impl Ranks {
 
     /// Gives the next call's heading. The team counts as used from here, whatever becomes of that call.
     pub fn enter(&self, plan: Option<u64>, step: Option<i64>) -> Heading {
-        if !self.is_led {
+        if !self.is_led && !self.has_ended() {
             self.kin.writers().lost = None;
         }
         let mut state = self.state();

@@ -1,6 +1,7 @@
 """After a SIGTERM the SIGKILL is near, so a job's save waits for neither its command nor a host."""
 
 import contextlib
+import os
 import signal
 import subprocess
 
@@ -10,7 +11,7 @@ import pytest
 
 import moorings
 from launching.test_run import descendants, launched, python
-from support import MOORINGS, command, eventually, is_gone, leave_out
+from support import MOORINGS, arbiter_of, command, eventually, is_gone, leave_out
 from support.checkpointed_jobs import Job, SteeredJob, saved_day
 from support.faults import paused
 from support.network import isolated, shell
@@ -109,6 +110,23 @@ def test_it_gives_way_to_the_last_if_they_have_changed(a, folder):
     assert days_in(folder) == [2] and not said
 
 
+def test_so_it_does_when_a_model_ends_and_leaves_a_plot(a, folder):
+    """The launcher then says so, and does not end the early save's input."""
+    with early_save_of_day_1(a, folder, 600) as early:
+        a.publish("ocean", (2, []))
+        (saver,) = psutil.Process(early.pid).children()
+        os.write(early.stdin.fileno(), b"?")
+        eventually(lambda: is_gone(saver.pid), 60)
+
+
+@pytest.mark.parametrize("prefix, stall_seconds", [("", 600), ("ocean", 3)])
+def test_an_early_save_does_not_fail_the_programs_own(a, folder, prefix, stall_seconds):
+    with early_save_of_day_1(a, folder, stall_seconds):
+        a.publish("ocean", (2, []))
+        a.save(folder, prefix)
+    assert saved_day(folder) == 2
+
+
 def test_a_killed_save_on_the_same_host_holds_no_other_up(a, folder):
     """It would be watched for 20 s, and the launcher kills early saves itself."""
     with early_save_of_day_1(a, folder, 600) as early:
@@ -197,3 +215,14 @@ def test_so_it_is_while_its_command_hangs(folder):
         job.publish(3)
         job.end()
     assert days_in(folder) == [2, 3]
+
+
+@pytest.mark.slow
+def test_a_job_with_no_log_is_salvaged_without_waiting_for_its_scripts_model(folder):
+    with SteeredJob(folder, '"$@"; echo never', hosts=3) as job:
+        job.publish(1)
+        with paused(job.node(2).pid):
+            arbiter_of(job).kill()
+            job.warn(send=os.killpg)
+            eventually(lambda: any(folder.glob("salvaged-*")), 120, job.said)
+    assert saved_day(next(folder.glob("salvaged-*"))) == 1

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from launching.test_run import python
-from support import MOORINGS
+from support import MOORINGS, eventually
 from support.checkpointed_jobs import SteeredJob, saved_day
 
 
@@ -101,6 +101,36 @@ def test_an_idle_process_that_the_command_leaves_holds_no_job_up(folder, plot, i
         if is_warned:
             job.warn(signal.SIGUSR1)
         job.end()
+    assert saved_day(folder) == 1
+
+
+@pytest.mark.slow
+def test_a_plot_with_a_handler_is_told_in_the_end(folder):
+    plot = """bash -c 'trap "exit" USR1; : >"$0"; while :; do sleep 0.1; done' """
+    ready = folder.parent.with_name("plot")
+    with SteeredJob(folder, f'{plot} {ready} & exec "$@"', hosts=1) as job:
+        eventually(ready.exists, 60)
+        job.publish(1)
+        job.warn(signal.SIGUSR1)
+        job.end()
+    assert saved_day(folder) == 1
+
+
+def test_what_takes_a_models_output_is_warned_only_after_it(folder):
+    with SteeredJob(folder, '"$@" | tee /dev/null') as job:
+        job.warn(signal.SIGUSR1)
+        job.publish(1)
+        job.end(128 + signal.SIGUSR1)
+    assert saved_day(folder) == 1
+
+
+def test_an_alarm_that_the_batch_script_set_is_a_warning(folder, tmp_path):
+    alarm = f'(until [ -e {tmp_path}/due ]; do sleep 0.1; done; kill -USR1 $$) & exec "$@"'
+    with SteeredJob(folder, SCRIPTS_THAT_END["dies"], before=["bash", "-c", alarm, "-"]) as job:
+        job.publish(1)
+        (tmp_path / "due").touch()
+        eventually(lambda: "processes of its own" in job.said() or job.poll(), 60)
+        job.end(128 + signal.SIGUSR1)
     assert saved_day(folder) == 1
 
 

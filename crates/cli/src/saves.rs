@@ -1,7 +1,7 @@
 //! `moorings save` and `moorings load`.
 
 use std::{
-    io::{self, Write},
+    io::{self, Read, Write},
     path::PathBuf,
     process, thread,
     time::Duration,
@@ -120,18 +120,25 @@ impl Save {
     }
 }
 
-/// Ends the process when its input ends, unless the save has the names as they then are.
-/// That leaves the directory as any kill does.
+/// Ends the process at each byte of its input, and at the end of that, unless the save has the names
+/// as they then are. That leaves the directory as any kill does.
 fn give_way_if_outdated(node: &NodeToAsk) -> io::Result<Snapshot> {
     let (snapshot, socket) = (Snapshot::default(), node.socket());
     let theirs = snapshot.clone();
     thread::Builder::new().spawn(move || {
-        _ = io::copy(&mut io::stdin(), &mut io::sink());
-        let wait = Wait::at_most(COMPARE_WITHIN);
-        let worker = Worker::connect(Some(&socket), None, wait);
-        if !worker.is_ok_and(|it| theirs.is_current(&it, wait)) {
-            process::exit(1);
+        let compare = || {
+            let wait = Wait::at_most(COMPARE_WITHIN);
+            let worker = Worker::connect(Some(&socket), None, wait);
+            if !worker.is_ok_and(|it| theirs.is_current(&it, wait)) {
+                process::exit(1);
+            }
+        };
+        while io::stdin().read(&mut [0; 64]).is_ok_and(|len| len > 0) {
+            if theirs.is_taken() {
+                compare();
+            }
         }
+        compare();
     })?;
     Ok(snapshot)
 }

@@ -208,7 +208,15 @@ impl Drop for Lock {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum IfBusy {
     Refuse,
+    /// But a program must not fail for its own launcher's early save. It takes that one's place if it
+    /// saves all the names, and otherwise waits for it.
+    RefuseOthers {
+        cluster: ClusterId,
+        has_all_names: bool,
+    },
     Wait,
+    /// As that cluster's early save.
+    WaitAsEarly(ClusterId),
 }
 
 /// A save that is being written. Dropping it removes it.
@@ -222,7 +230,8 @@ impl Unfinished {
     pub fn begin(directory: &Path, if_busy: IfBusy) -> Result<Self> {
         make_durably(directory)?;
         let lock = lock(directory, if_busy)?;
-        let pulse = Pulse::start(&lock.file);
+        let early = if let IfBusy::WaitAsEarly(cluster) = if_busy { Some(cluster) } else { None };
+        let pulse = Pulse::start(&lock.file, early);
         let path = directory.join(partial_name());
         let clear = || {
             let partial = Listing::of(directory)?.partial;
@@ -351,7 +360,7 @@ fn make_durably(directory: &Path) -> Result<()> {
 
 fn lock(directory: &Path, if_busy: IfBusy) -> Result<Lock> {
     let path = directory.join(LOCK);
-    if if_busy == IfBusy::Wait {
+    if matches!(if_busy, IfBusy::Wait | IfBusy::WaitAsEarly(_)) {
         match await_turn(directory, WATCH_AT_END_FOR)? {
             Some(lock) => return Ok(lock),
             None => {
@@ -360,8 +369,18 @@ fn lock(directory: &Path, if_busy: IfBusy) -> Result<Lock> {
             }
         }
     }
-    let lock = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
-    lock.ok_or_else(|| refused(format!("{}; wait for it", busy(directory))))
+    let taken = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
+    if let (None, IfBusy::RefuseOthers { cluster, has_all_names }) = (&taken, if_busy)
+        && pulse::is_early_save_of(&path, cluster)
+    {
+        if !has_all_names {
+            return lock(directory, IfBusy::Wait);
+        }
+        // Its folder is then renamed away, so it can only fail.
+        fs::remove_file(&path).map_err(|why| cannot_write(&path, &why))?;
+        return lock(directory, IfBusy::Refuse);
+    }
+    taken.ok_or_else(|| refused(format!("{}; wait for it", busy(directory))))
 }
 
 fn stuck(directory: &Path) -> String {

@@ -94,6 +94,10 @@ pub enum Occasion {
 pub struct Snapshot(Arc<OnceLock<lineage::Mark>>);
 
 impl Snapshot {
+    pub fn is_taken(&self) -> bool {
+        self.0.get().is_some()
+    }
+
     /// Whether the names are known to be just so now.
     pub fn is_current(&self, worker: &Worker, wait: Wait) -> bool {
         self.0.get().is_some_and(|then| {

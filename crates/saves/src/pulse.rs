@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use moorings_types::ClusterId;
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 
 const BEAT_EVERY: Duration = Duration::from_millis(500);
@@ -26,7 +27,8 @@ pub(super) struct Pulse {
 }
 
 impl Pulse {
-    pub fn start(lock: &File) -> Option<Self> {
+    /// `early` is the cluster, if this is an early save.
+    pub fn start(lock: &File, early: Option<ClusterId>) -> Option<Self> {
         let file = lock.try_clone().ok()?;
         let (_alive, ended) = mpsc::channel();
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
@@ -36,13 +38,14 @@ impl Pulse {
             }
         };
         thread::Builder::new().spawn(beat).ok()?;
-        Some(Self { _alive, _port: listen(lock).ok() })
+        Some(Self { _alive, _port: listen(lock, early).ok() })
     }
 }
 
-fn listen(mut lock: &File) -> io::Result<TcpListener> {
+fn listen(mut lock: &File, early: Option<ClusterId>) -> io::Result<TcpListener> {
     // First, so that no failure leaves the port of an earlier save there.
     lock.set_len(0)?;
+    lock.write_all(early.map(early_line).unwrap_or_default().as_bytes())?;
     let anywhere: [SocketAddr; 2] =
         [(Ipv6Addr::UNSPECIFIED, 0).into(), (Ipv4Addr::UNSPECIFIED, 0).into()];
     let port = TcpListener::bind(&anywhere[..])?;
@@ -69,6 +72,14 @@ pub(super) fn has_ended_here(lock: &Path) -> bool {
                 .is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
             && host_if_alive(lock).is_none()
     })
+}
+
+pub(super) fn is_early_save_of(lock: &Path, cluster: ClusterId) -> bool {
+    fs::read_to_string(lock).is_ok_and(|it| it.starts_with(&early_line(cluster)))
+}
+
+fn early_line(cluster: ClusterId) -> String {
+    format!("early-save-of-{cluster}\n")
 }
 
 fn writer_of(lock: &Path) -> Option<(String, u16)> {

@@ -104,7 +104,12 @@ pub(super) fn save(
         check_is_for_saves(directory)?;
     }
     // Before the names are read, so that a later save never has earlier names.
-    let if_busy = if is_checkpoint { IfBusy::Wait } else { IfBusy::Refuse };
+    let cluster = employer.cluster();
+    let if_busy = match occasion {
+        None => IfBusy::RefuseOthers { cluster, has_all_names: prefix.is_empty() },
+        Some(Occasion::Early(_)) => IfBusy::WaitAsEarly(cluster),
+        Some(_) => IfBusy::Wait,
+    };
     let unfinished = Unfinished::begin(directory, if_busy)?;
     let family = read_family(&unfinished.earlier.saves);
     // Likewise, or the names from before a load could pass for its descendants.

@@ -148,7 +148,7 @@ def run_and_save(words: list[str], nodes: Nodes, checkpoint: checkpoints.Checkpo
             code, verdict = stack.enter_context(command).run(), command.verdict()
         if verdict == "save" or checkpoints.was_node_warned(node):
             if command.warn_survivors():
-                await_survivors(command, early, checkpoint.patience_seconds)
+                await_survivors(command, early, nodes.arbiter, checkpoint.patience_seconds)
             early.finish()
             checkpoint.save(nodes.savers, nodes.arbiter)
         elif verdict == "in doubt":
@@ -159,12 +159,24 @@ def run_and_save(words: list[str], nodes: Nodes, checkpoint: checkpoints.Checkpo
         return code
 
 
-def await_survivors(command: Command, early: EarlySaves, seconds: float) -> None:
+def await_survivors(
+    command: Command, early: EarlySaves, arbiter: KeptArbiter, seconds: float
+) -> None:
     """A script dies of a warning at once, while its model may need time to publish."""
     say(f"the command has ended, but processes of its own go on; they have {seconds:g} s to end")
-    early.start()
-    if not command.await_survivors(seconds):
-        say(f"some are still running; to wait longer, set {checkpoints.PATIENCE_VARIABLE}")
+    failures = early.failures
+
+    def needs_salvage() -> bool:
+        """Nothing can be published then, and an early save can't help."""
+        nonlocal failures
+        has_failed, failures = early.failures > failures, early.failures
+        if checkpoints.state_of_log(arbiter, is_first_try=True) == "lost":
+            return True
+        return has_failed and checkpoints.state_of_log(arbiter, is_first_try=False) == "in doubt"
+
+    command.await_survivors(seconds, needs_salvage)
+    if command.warn_survivors():
+        say(f"some are still running; {checkpoints.PATIENCE_VARIABLE} says how long they may")
 
 
 def main() -> int:

@@ -24,6 +24,8 @@ CODES_LIKE_WARNINGS = {128 + it for it in (signal.SIGUSR1, signal.SIGUSR2, signa
 # A batch system that signals each process in turn may come to the command first.
 SPREAD_SECONDS = 1
 POLL_SECONDS = 0.1
+# A script that caught a warning may have passed it on. Its orphans are told only after so long.
+BENEFIT_SECONDS = 10
 # As for `env` and `timeout`, so that these can be told from the command's own failures.
 CANNOT_RUN, NOT_FOUND = 126, 127
 
@@ -35,6 +37,9 @@ class Chore(Protocol):
     def pids(self) -> set[int]: ...
 
     def tend(self) -> None: ...
+
+    def renew(self) -> None:
+        """A process has ended, and may have published last."""
 
 
 class Command:
@@ -65,6 +70,9 @@ class Command:
         # The command, and after it those of its descendants that have outlived their parents.
         self._running: set[int] = set()
         self._met: set[int] = set()
+        # Orphans that are to be warned at these times, and those that are to be warned last.
+        self._due_at: dict[int, float] = {}
+        self._helpless: set[int] = set()
         # The latest is last.
         self._warnings: dict[int, Reach] = {}
         # These came before it had started, so it has not had them, whoever else has.
@@ -127,42 +135,58 @@ class Command:
 
     def warn_survivors(self) -> bool:
         """Says whether any descendant may still be dealing with a warning."""
-        orphans = self._orphans() if self._warnings else set()
-        ended = set(codes := reap(orphans))
+        if not self._warnings:
+            return False
+        # An earlier warning has been dealt with, and might only kill them.
+        number, reach = list(self._warnings.items())[-1]
+        ended = set(codes := reap(orphans := self._orphans()))
         self._fatal |= {-it for it in codes.values()}
         for orphan in orphans - ended - self._met:
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                # An earlier warning has been dealt with, and might only kill it.
-                if self._warn(orphan, *list(self._warnings.items())[-1]):
-                    self._running.add(orphan)
+            with contextlib.suppress(ProcessLookupError):
+                self._meet(orphan, number, reach)
         self._met |= orphans
         self._running -= ended
-        # The children of one that has just ended may be new orphans.
-        return bool(self._running) or bool(ended) and self.warn_survivors()
+        self._helpless -= ended
+        if ended:  # Their children may be new orphans.
+            return self.warn_survivors()
+        if not self._running:
+            self._running, self._helpless = self._helpless, set()
+            self._due_at = dict.fromkeys(self._running, -math.inf)
+        for orphan in self._running & set(self._due_at):
+            if self._due_at[orphan] <= time.monotonic():
+                del self._due_at[orphan]
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    os.kill(orphan, number)
+        return bool(self._running)
 
-    def await_survivors(self, seconds: float) -> bool:
-        """Says whether they have all ended."""
-        deadline = time.monotonic() + seconds
-        while self.warn_survivors():
+    def await_survivors(self, seconds: float, is_futile: Callable[[], bool]) -> None:
+        assert self._chore
+        deadline, before = time.monotonic() + seconds, None
+        while self.warn_survivors() and not is_futile():
+            if before is None or before - self._running:
+                self._chore.renew()
+            before = set(self._running)
             arrived = self._take_signal(1)
             is_given_up = arrived and is_typed(arrived) and arrived.si_signo in KEYS
             if is_given_up or time.monotonic() > deadline:
-                return not self.warn_survivors()
-            if self._chore:
-                self._chore.tend()
-        return True
+                return
+            self._chore.tend()
 
-    def _warn(self, orphan: int, number: int, reach: Reach) -> bool:
-        """Says whether it is worth waiting for."""
+    def _meet(self, orphan: int, number: int, reach: Reach) -> None:
         if reach.includes(orphan):
-            return True
+            return self._running.add(orphan)
         if processes.has(orphan, "SigIgn", number):
-            return False
+            return
         heeds_it = any(processes.has(orphan, it, number) for it in ("SigCgt", "SigBlk"))
-        # A parent that caught the signal may have passed it on.
-        if number in self._fatal or not heeds_it:
-            os.kill(orphan, number)
-        return True
+        if not heeds_it and orphan not in processes.descendants().values():
+            # It can only die, and the model may need it, as it does the `tee` that has its output.
+            return self._helpless.add(orphan)
+        self._running.add(orphan)
+        if not heeds_it or number in self._fatal:
+            self._due_at[orphan] = -math.inf
+        # That code is from a `wait` that a `trap` has interrupted, in order to pass the signal on.
+        elif self.code != 128 + number:
+            self._due_at[orphan] = time.monotonic() + BENEFIT_SECONDS
 
     def _orphans(self) -> set[int]:
         ours = self._own_children | self._witnesses.pids
@@ -198,7 +222,9 @@ class Command:
         else:
             is_heeded = is_warning(arrived)
         # First, since the sender may be about to end.
-        is_own = os.getpid() in processes.ancestry(arrived.si_pid)
+        senders = set(processes.ancestry(arrived.si_pid))
+        # A batch script may have set its own alarm before it became the launcher.
+        is_own = os.getpid() in senders and not senders & self._not_its
         is_asked = is_heeded or number in KEYS
         reach = self._witnesses.reach_of(number) if is_asked else Reach()
         if is_heeded and is_own:
@@ -206,6 +232,7 @@ class Command:
         elif is_heeded:
             self._warnings.pop(number, None)
             self._warnings[number] = reach
+            self._due_at.clear()  # They are about to have this one.
         return reach
 
     def _suspend(self) -> None:

@@ -5,6 +5,7 @@ The cluster may yet go on, so these declare no host dead and salvage nothing.
 
 import contextlib
 import itertools
+import os
 import subprocess
 import time
 from collections.abc import Callable, Iterable
@@ -25,7 +26,8 @@ class EarlySaves:
         self._folder, self._savers = folder, savers
         self._process: subprocess.Popen[bytes] | None = None
         self._began_at: float | None = None
-        self._next_at, self._failures, self._has_started = 0.0, 0, False
+        self._next_at, self._has_started, self._is_urgent = 0.0, False, False
+        self.failures = 0
 
     @property
     def pids(self) -> set[int]:
@@ -38,23 +40,27 @@ class EarlySaves:
             self._began_at, self._next_at = now, now + FIRST_AFTER_SECONDS
         if self._process and (code := self._process.poll()) is not None:
             self.abandon()
-            self._failures += code != 0
-            self._next_at = now + max(1, PAUSE_PART * (now - self._began_at))
+            self.failures += code != 0
+            rest_seconds = max(1, PAUSE_PART * (now - self._began_at))
+            self._next_at, self._is_urgent = now + (0 if self._is_urgent else rest_seconds), False
             if code == SET_ASIDE:  # So would every other be.
                 self._next_at = float("inf")
         if not self._process and now >= self._next_at:
             if not self._has_started:
                 say("the command still runs after a SIGTERM, so its names are saved meanwhile")
             self._next_at = now + FIRST_AFTER_SECONDS
-            self.start()
+            self.renew()
 
-    def start(self) -> None:
-        """Begins one now. One that is under way may have older names, but is nearer its end."""
+    def renew(self) -> None:
+        """Begins one now. One that is under way gives way to it, unless that has the same names."""
         self._has_started = True
-        if self._process:
+        if self._process and self._process.stdin:
+            self._is_urgent = True
+            with contextlib.suppress(BrokenPipeError):
+                os.write(self._process.stdin.fileno(), b"?")
             return
         nodes = itertools.cycle(dict.fromkeys(node for node, _ in self._savers()))
-        if node := next(itertools.islice(nodes, self._failures, None), None):
+        if node := next(itertools.islice(nodes, self.failures, None), None):
             with contextlib.suppress(Error, OSError):  # It is tried again.
                 self._process = start_native(
                     ["save", "--early", IMPATIENT], node, self._folder, subprocess.PIPE

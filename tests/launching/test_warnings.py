@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from launching.test_run import python
 from support import MOORINGS, eventually
 from support.checkpointed_jobs import SteeredJob, saved_day
+from support.faults import paused
 
 
 @pytest.fixture
@@ -40,6 +42,16 @@ def test_a_signal_reaches_the_command_once(folder, whom, model):
             job.warn(signal.SIGUSR1, SENDERS[whom])
             # The launcher deals with signals in turn, so a second SIGUSR1 would come first.
             job.warn(signal.SIGTERM)
+        job.end()
+
+
+def test_a_suspension_after_a_sigterm_is_no_signal(folder):
+    with SteeredJob(folder, hosts=1) as job:
+        for day in range(5):
+            job.warn()
+            with paused(job.pid):
+                time.sleep(0.3)  # Longer than the launcher now waits for a signal.
+            job.publish(day)
         job.end()
 
 

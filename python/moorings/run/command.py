@@ -13,7 +13,7 @@ from typing import Literal, Protocol, Self
 
 from . import processes
 from .channel import say
-from .signals import KEYS, WARNINGS, is_typed, is_warning
+from .signals import KEYS, WARNINGS, is_typed, is_warning, take
 from .witness import Reach, Witnesses
 
 # A command that dies of one of these was ended from outside. Its own timers can send the others.
@@ -200,7 +200,7 @@ class Command:
         if seconds is None:
             arrived: signal.struct_siginfo | None = signal.sigwaitinfo(self._awaited)
         else:
-            arrived = signal.sigtimedwait(self._awaited, seconds)
+            arrived = take(self._awaited, seconds)
         if arrived and arrived.si_signo not in (signal.SIGCHLD, signal.SIGCONT):
             reach = self._note(arrived)
             for process in self._running:

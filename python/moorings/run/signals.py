@@ -6,6 +6,7 @@ Batch systems differ in which they send, and to which of a job's processes. So a
 import contextlib
 import signal
 import sys
+import time
 from collections.abc import Iterable, Iterator
 
 # Each is some batch system's warning, or its last word before SIGKILL, or can be chosen as one.
@@ -15,6 +16,7 @@ WARNINGS |= set(range(signal.SIGRTMIN, signal.SIGRTMAX + 1))
 # LSF can warn with SIGURG too. But that ends nothing, so it counts only if the command heeds it.
 KEYS = {signal.SIGINT, signal.SIGQUIT}
 SENT_BY_KERNEL = 0x80
+POLL_SECONDS = 0.01
 
 
 @contextlib.contextmanager
@@ -37,7 +39,15 @@ def is_warning(arrived: signal.struct_siginfo) -> bool:
     return number in WARNINGS and not (is_typed(arrived) or is_under_nohup)
 
 
+def take(numbers: Iterable[int], seconds: float) -> signal.struct_siginfo | None:
+    """Given a time, `sigtimedwait` makes a signal up if the process is suspended for longer."""
+    deadline = time.monotonic() + seconds
+    while not (arrived := signal.sigtimedwait(numbers, 0)) and time.monotonic() < deadline:
+        time.sleep(POLL_SECONDS)
+    return arrived
+
+
 def pause(seconds: float) -> None:
     """Sleeps for up to so long. Ctrl-C ends the launcher, but a batch system's SIGINT does not."""
-    if (arrived := signal.sigtimedwait(KEYS, seconds)) and is_typed(arrived):
+    if (arrived := take(KEYS, seconds)) and is_typed(arrived):
         sys.exit(128 + arrived.si_signo)

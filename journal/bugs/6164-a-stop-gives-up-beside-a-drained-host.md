@@ -7,7 +7,7 @@
 **Cause.** A stop's patience ran out whatever was at stake. It had that limit because a node can't tell its own stop from the whole cluster's.
 
 **Fix.** It can ask. A node with last copies asks one other host at a time whether that is stopping too, and its 60 s run only while none says no. It says each minute what it waits for. A drained host still takes nothing, since somebody may have been told that it can be switched off.
-A node whose launcher has gone still has 2 s, and SIGQUIT still ends any at once.
+A node whose launcher has gone still has 2 s, [one whose `LocalCluster` is closed](6263-closing-a-joined-cluster-hangs.md) has 60 s, and SIGQUIT still ends any at once.
 
 **What is left.** A node that is frozen, or has been expelled and can't join again, has no links on which to ask. It still gives up after 60 s.
 

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import psutil
@@ -390,3 +391,25 @@ def test_hosts_that_stop_together_with_nothing_to_hand_over_lose_nothing(start, 
     eventually(lambda: list(worker.stats()["hosts"]) == [first.id], 60)
     eventually(lambda: not any(it.running for it in others), 60)
     assert worker.stats()["lost"] == 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("was_terminated", [False, True])
+def test_the_nodes_of_a_cluster_that_is_closed_keep_their_limit(start, was_terminated):
+    """The node says which limit it has, so the test need not wait for that."""
+    cluster = start(1, memory="8MiB", copies=1)
+    how = {"join": cluster.join, "secret_file": cluster.secret_file}
+    guests = moorings.LocalCluster(1, memory="64MiB", copies=1, **how)
+    [node] = guests.nodes
+    with moorings.connect(node.address) as worker:
+        worker.publish("result", worker.put(bytes(40 * MB)))
+    if was_terminated:
+        os.kill(node.pid, signal.SIGTERM)
+        eventually(lambda: "no host has answered that is not stopping" in node.log.read_text())
+    with ThreadPoolExecutor() as threads, pytest.warns(RuntimeWarning):
+        closing = threads.submit(guests.close)
+        try:
+            eventually(lambda: "60s with no progress" in node.log.read_text(), 30)
+        finally:
+            os.kill(node.pid, signal.SIGKILL)
+            closing.result()

@@ -275,6 +275,8 @@ fn abort_on_panic(log: Arc<Outlet>) {
 fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
     /// For `moorings run --checkpoint`, which blocks the usual ones.
     const SIGPWR: i32 = rustix::process::Signal::POWER.as_raw();
+    /// A real-time signal, from the supervisor of a `LocalCluster` that is closing. Nobody is left to make room.
+    const STOP_WITH_LIMIT: i32 = 40;
     if exit_with_stdin {
         let stopper = stopper.clone();
         let watch = move || {
@@ -285,12 +287,14 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
     }
     // A batch system sends the last two to all of a job, to warn it. They must end nothing.
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGPWR, SIGQUIT, SIGUSR1, SIGUSR2])?;
+    signals.add_signal(STOP_WITH_LIMIT)?;
     if !ignores_hang_ups() {
         signals.add_signal(SIGHUP)?;
     }
     let watch = move || {
         signals.forever().for_each(|signal| match signal {
             SIGHUP | SIGINT | SIGTERM | SIGPWR => stopper.stop_without_loss(STOP_PATIENCE),
+            STOP_WITH_LIMIT => stopper.stop(STOP_PATIENCE),
             SIGQUIT => stopper.stop(Duration::ZERO),
             _ => {}
         })

@@ -35,6 +35,9 @@ RECOVER_AGAIN_SECONDS = 0.3
 # A recovery that nothing holds up is over by then.
 EXPLAIN_AFTER_SECONDS = 10
 
+# As crates/cli/src/node.rs has it. After SIGTERM a node waits for an operator, and these have none.
+STOP_WITH_LIMIT = 40
+
 Process = subprocess.Popen[bytes]
 
 
@@ -198,11 +201,14 @@ def start(nodes: list[Process], words: list[str], stdin: int, stdout: int, stder
 def stop(nodes: list[Process], hands_over: bool) -> bool:
     """Says whether a handover failed. Each node gives up by itself on one that stands still."""
     running = [node for node in nodes if node.poll() is None]
-    for number in (signal.SIGTERM, signal.SIGCONT) if hands_over else (signal.SIGKILL,):
+    for number in (STOP_WITH_LIMIT, signal.SIGCONT) if hands_over else (signal.SIGKILL,):
         for node in running:
             node.send_signal(number)
-    # One that SIGTERM itself ends had yet to start.
-    return bool({node.wait() for node in running} - {0, -signal.SIGTERM}) and hands_over
+    # One that the signal itself ends had yet to start.
+    return (
+        bool({node.wait() for node in running} - {0, -signal.SIGTERM, -STOP_WITH_LIMIT})
+        and hands_over
+    )
 
 
 def main(launcher: str, directory: str, ending: str) -> None:
@@ -213,7 +219,9 @@ def main(launcher: str, directory: str, ending: str) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     if ending == "hand-over":
         # Only these stop such nodes, which would inherit the launcher's mask.
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM, signal.SIGQUIT])
+        signal.pthread_sigmask(
+            signal.SIG_UNBLOCK, [signal.SIGTERM, signal.SIGQUIT, STOP_WITH_LIMIT]
+        )
     try:
         serve(int(launcher), nodes)
     finally:

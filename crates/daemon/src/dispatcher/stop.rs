@@ -31,8 +31,11 @@ impl Dispatcher {
     }
 
     pub(super) fn begin_to_stop(&mut self, patience: Duration, outlasts_company: bool) {
-        if let Some((handover, _)) = &mut self.handover {
-            handover.shorten(patience, self.now);
+        if let Some((handover, explain_at)) = &mut self.handover {
+            if !outlasts_company {
+                *explain_at = (*explain_at).min(self.now + EXPLAIN_AFTER);
+                handover.shorten(patience, self.now);
+            }
         } else if self.is_stopping() {
             self.resignation.1 = self.resignation.1.min(patience);
             self.ended_handover.take_if(|_| !outlasts_company);

@@ -27,7 +27,7 @@ impl Patience {
         Self { limit, left: usize::MAX, advanced_at: now, tries_from: now, outlasts_company: false }
     }
 
-    /// It does not run out with last copies while a host answers that is not stopping, unless it is shortened. Somebody
+    /// It does not run out with last copies while a host answers that is not stopping, until it is `shorten`ed. Somebody
     /// can still make room there, or add a host, or recover the log.
     pub fn outlasting_company(self) -> Self {
         Self { outlasts_company: true, ..self }
@@ -38,8 +38,9 @@ impl Patience {
     }
 
     pub fn shorten(&mut self, limit: Duration, now: Time) {
+        self.outlasts_company = false;
         if limit < self.limit {
-            (self.limit, self.advanced_at, self.outlasts_company) = (limit, now, false);
+            (self.limit, self.advanced_at) = (limit, now);
         }
     }
 

@@ -10,6 +10,6 @@
 
 **What went wrong on the way.** The orphans of the nodes' processes are adopted too, such as a killed node's janitor. The first version reaped one twice, and the job ended with `No child processes`. Three old tests showed that before it was merged.
 
-**Cost.** A process that is left behind and outlasts the warning keeps a saved job running for 300 s. A script that catches the warning and exits without passing it on leaves a model with a handler unwarned, though what that publishes in the 300 s is saved.
+**Cost.** A process that is left behind and outlasts the warning keeps a saved job running for 300 s. The first version caused [6272](6272-a-plot-that-outlives-the-model-costs-its-last-checkpoint.md), [6276](6276-an-idle-plot-with-a-handler-holds-a-job.md) and [6279](6279-a-job-with-a-survivor-is-never-salvaged.md), and missed [6277](6277-the-launcher-kills-a-warned-models-tee.md).
 
 **Test.** `tests/launching/test_warnings.py`.

@@ -21,6 +21,8 @@ The first draft was just that, with "and always one". Each row below is a progra
 
 For the last, the other way was to let that fetch go beyond the overdraft. It would have added one more kind of room, and raised the most that a store can take.
 
+The reasoning missed two more, which a tester found on real nodes within the half hour: grants to [a dead host](../bugs/6261-a-dead-hosts-offers-hold-up-other-senders.md), and [bodies from the receiver's own](../bugs/6262-local-senders-starve-other-hosts.md). Neither counts now.
+
 **What it costs.**
 
 - A program whose senders get over half of a store ahead, while the receiver waits for them by other means such as an MPI barrier, now waits for good. It used to work up to five quarters of the store. The manual had always said that `send` waits at 16 MiB unread.

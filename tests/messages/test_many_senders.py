@@ -1,5 +1,6 @@
 """Long messages wait for a receiver while unread ones take half of its store."""
 
+import contextlib
 from concurrent.futures import FIRST_COMPLETED, FIRST_EXCEPTION, wait
 
 import pytest
@@ -66,6 +67,31 @@ def test_a_busy_receiver_holds_up_no_neighbour(start, connect):
     for number in range(3):
         sender.send(neighbour.id, body(number), timeout=30)
         assert neighbour.recv(timeout=30).body == body(number)
+
+
+def test_the_offers_of_a_silent_host_hold_up_no_other(start, connect):
+    others, small = with_a_small_host(start, 3)
+    root, healthy = connect(small), connect(others[1])
+    sends = crowd([connect(others[0]) for _ in range(12)], root)
+    wait(sends, timeout=1)  # So that the rest are in line.
+    with paused(others[0].pid):
+        for _ in range(2):
+            root.recv(timeout=20)
+        with contextlib.suppress(moorings.Timeout):
+            while True:
+                root.recv(timeout=0.5)
+        # The silent host is expelled only after 30 s.
+        healthy.send(root.id, body(99, MB), timeout=15)
+        assert root.recv(sender=healthy.id, timeout=20).body == body(99, MB)
+
+
+def test_senders_on_the_receivers_own_host_hold_up_no_other(start, connect):
+    others, small = with_a_small_host(start)
+    root, far = connect(small), connect(others[0])
+    for number in range(5):
+        connect(small).send(root.id, body(number), timeout=30)
+    far.send(root.id, body(99, MB), timeout=30)
+    assert root.recv(sender=far.id, timeout=30).body == body(99, MB)
 
 
 def test_a_receiver_may_ask_first_for_the_sender_that_is_last_in_line(start, connect):

@@ -132,6 +132,7 @@ impl Progress {
             return node.note_repair_progress();
         }
         self.note(since, now);
+        node.note_body_progress(value);
         // A fetch may have taken a backup's pull over, and the put still waits for that.
         let maker = match node.is_body(value) {
             true => admission.sources_of(value).first().copied(),

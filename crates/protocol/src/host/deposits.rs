@@ -119,9 +119,10 @@ impl Host {
         self.review_waits();
         let Some(node) = &mut self.node else { return false };
         let awaits_deputies = node.note_wait_for_deputies(step);
+        let has_line = node.review_line_of_bodies();
         let lacking = Vec::from_iter(node.hosts_lacking_bodies());
         lacking.iter().for_each(|host| self.review_bodies_for(*host));
-        has_mail || awaits_deputies || !lacking.is_empty()
+        has_mail || awaits_deputies || has_line || !lacking.is_empty()
     }
 
     /// For a new view, which may name deputies, or have lost some.

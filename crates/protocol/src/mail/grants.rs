@@ -1,11 +1,18 @@
 //! Which long bodies may move to this host, and which wait on their senders' until its workers have read others.
 //!
 //! Invariant: an offer waits only while unread bodies take half of the store, and its own receiver has more
-//! of them than it would leave there when it passes them over. So only that receiver can hold it up.
+//! of them than it would leave there when it passes them over. A grant whose sender has stalled does not
+//! count, and nor does a body from this host, which never waits. So only that receiver can hold it up for long.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use crate::{Handle, NodeId, Settings, ValueId};
+use crate::{Handle, NodeId, Settings, Time, ValueId, context::Context};
+
+/// With neither bytes nor its message for this long, a grant's sender has stalled.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// Senders are throttled once this much of long bodies waits for a worker. A share of the store alone would let a
 /// few slow receivers fill one of any size. A worker leaves at most half as much there of those that it passes over.
@@ -20,11 +27,19 @@ pub(crate) struct Offer {
     pub receiver: u32,
 }
 
+#[derive(Clone, Copy, Debug, Hash)]
+struct Grant {
+    offer: Offer,
+    /// When it was given, or last had bytes. Absent once its message has come.
+    moved_at: Option<Time>,
+    is_counted: bool,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Grants {
-    /// From their grant until this host lets go of them.
-    unread: BTreeMap<ValueId, Offer>,
-    /// The sizes are only their senders' word.
+    /// Until this host lets go of their bodies.
+    unread: BTreeMap<ValueId, Grant>,
+    /// Of those that are counted. The sizes are only their senders' word.
     all_bytes: u128,
     bytes_by_receiver: BTreeMap<u32, u128>,
     line: VecDeque<Offer>,
@@ -32,22 +47,16 @@ pub(crate) struct Grants {
 
 impl Grants {
     /// Says whether it is granted. If not, it waits in line.
-    pub fn offer(&mut self, offer: Offer, settings: &Settings) -> bool {
-        let has_room = self.has_room_for(offer.receiver, settings);
+    pub fn offer(&mut self, offer: Offer, cx: &Context) -> bool {
+        let has_room = self.has_room_for(offer.receiver, cx.settings());
         if has_room {
-            self.grant(offer)
+            let grant = Grant { offer, moved_at: Some(cx.now()), is_counted: false };
+            self.unread.entry(offer.body.value).or_insert(grant);
+            self.count(offer.body.value, true);
         } else {
-            self.line.push_back(offer)
+            self.line.push_back(offer);
         }
         has_room
-    }
-
-    pub fn grant(&mut self, offer: Offer) {
-        if self.unread.insert(offer.body.value, offer).is_none() {
-            self.all_bytes += u128::from(offer.body.size);
-            *self.bytes_by_receiver.entry(offer.receiver).or_default() +=
-                u128::from(offer.body.size);
-        }
     }
 
     pub fn withdraw(&mut self, is_withdrawn: impl Fn(&Offer) -> bool) {
@@ -59,22 +68,64 @@ impl Grants {
         self.unread.contains_key(&body)
     }
 
-    /// Gives the offers that are granted in its place.
-    pub fn end(&mut self, body: ValueId, settings: &Settings) -> Vec<Offer> {
-        if let Some(Offer { body, receiver, .. }) = self.unread.remove(&body) {
-            self.all_bytes -= u128::from(body.size);
-            let left = self.bytes_of(receiver) - u128::from(body.size);
-            match left {
-                0 => self.bytes_by_receiver.remove(&receiver),
-                _ => self.bytes_by_receiver.insert(receiver, left),
-            };
+    pub fn has_line(&self) -> bool {
+        !self.line.is_empty()
+    }
+
+    pub fn note_bytes(&mut self, body: ValueId, now: Time) {
+        let moved_at = self.unread.get_mut(&body).and_then(|grant| grant.moved_at.as_mut());
+        moved_at.into_iter().for_each(|at| *at = now);
+        self.count(body, true);
+    }
+
+    pub fn note_message(&mut self, body: ValueId) {
+        self.unread.entry(body).and_modify(|grant| grant.moved_at = None);
+        self.count(body, true);
+    }
+
+    pub fn end(&mut self, body: ValueId) {
+        self.count(body, false);
+        self.unread.remove(&body);
+    }
+
+    /// Gives the offers that are granted now. Those of a host whose bytes have stopped keep their places, since
+    /// their pulls would only take room.
+    pub fn serve_line(&mut self, cx: &Context, is_here: impl Fn(ValueId) -> bool) -> Vec<Offer> {
+        if self.line.is_empty() {
+            return Vec::new();
         }
-        let line = std::mem::take(&mut self.line);
-        Vec::from_iter(line.into_iter().filter(|offer| self.offer(*offer, settings)))
+        let is_stalled = |it: &&Grant| it.moved_at.is_some_and(|at| at + STALLED_AFTER <= cx.now());
+        let mut stopped = BTreeSet::new();
+        for offer in Vec::from_iter(self.unread.values().filter(is_stalled).map(|it| it.offer)) {
+            self.count(offer.body.value, false);
+            stopped.extend((!is_here(offer.body.value)).then_some(offer.from));
+        }
+        let mut granted = Vec::new();
+        for offer in std::mem::take(&mut self.line) {
+            if stopped.contains(&offer.from) {
+                self.line.push_back(offer);
+            } else if self.offer(offer, cx) {
+                granted.push(offer);
+            }
+        }
+        granted
     }
 
     pub fn len(&self) -> usize {
         self.unread.len() + self.line.len()
+    }
+
+    fn count(&mut self, body: ValueId, is_counted: bool) {
+        let grant = self.unread.get_mut(&body).filter(|grant| grant.is_counted != is_counted);
+        let Some(grant) = grant else { return };
+        grant.is_counted = is_counted;
+        let (size, receiver) = (u128::from(grant.offer.body.size), grant.offer.receiver);
+        let change = |bytes| if is_counted { bytes + size } else { bytes - size };
+        self.all_bytes = change(self.all_bytes);
+        match change(self.bytes_of(receiver)) {
+            0 => self.bytes_by_receiver.remove(&receiver),
+            bytes => self.bytes_by_receiver.insert(receiver, bytes),
+        };
     }
 
     fn bytes_of(&self, receiver: u32) -> u128 {

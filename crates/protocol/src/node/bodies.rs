@@ -39,10 +39,7 @@ impl Node {
         self.wraps.insert(key, Wrap { body, host, is_in_line: false });
         if !self.cx.is_member(host) {
             self.end_wrap(key, Err(Reason::PeerGone));
-        } else if host == self.id() {
-            self.grants.grant(Offer { body, from: host, receiver });
-            self.end_wrap(key, Ok(()));
-        } else if self.cx.has(Flaw::DeliverWithoutBody) {
+        } else if host == self.id() || self.cx.has(Flaw::DeliverWithoutBody) {
             self.end_wrap(key, Ok(()));
         } else {
             self.cx.tell(host, Message::OfferBody { body, receiver });
@@ -99,7 +96,7 @@ impl Node {
 /// As the receiver's host.
 impl Node {
     pub(super) fn on_body_offered(&mut self, offer @ Offer { body, from, .. }: Offer) {
-        match self.grants.offer(offer, self.cx.settings()) {
+        match self.grants.offer(offer, &self.cx) {
             true => self.copies.expect(&mut self.cx, body, from),
             false => self.cx.tell(from, Message::BodyInLine(body.value, true)),
         }
@@ -109,10 +106,28 @@ impl Node {
     #[inline]
     pub(super) fn review_grant(&mut self, value: ValueId) {
         if self.grants.is_unread(value) && !self.copies.is_body(value) {
-            for Offer { body, from, .. } in self.grants.end(value, self.cx.settings()) {
-                self.cx.tell(from, Message::BodyInLine(body.value, false));
-                self.copies.expect(&mut self.cx, body, from);
-            }
+            self.grants.end(value);
+            self.serve_line_of_bodies();
+        }
+    }
+
+    /// For each look. Says whether there must be another.
+    pub(crate) fn review_line_of_bodies(&mut self) -> bool {
+        if self.grants.has_line() {
+            self.serve_line_of_bodies();
+            self.route_signals();
+        }
+        self.grants.has_line()
+    }
+
+    pub(crate) fn note_body_progress(&mut self, value: ValueId) {
+        self.grants.note_bytes(value, self.cx.now());
+    }
+
+    fn serve_line_of_bodies(&mut self) {
+        for Offer { body, from, .. } in self.grants.serve_line(&self.cx, |it| self.copies.has(it)) {
+            self.cx.tell(from, Message::BodyInLine(body.value, false));
+            self.copies.expect(&mut self.cx, body, from);
         }
     }
 }

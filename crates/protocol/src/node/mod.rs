@@ -529,6 +529,7 @@ impl Node {
             self.mail.has_worker(parcel.receiver).then(|| (parcel.holder(), HoldKind::Handle));
         self.take_handoffs(by, &parcel, hold);
         if let Some((body, (holder, kind))) = parcel.long_body().zip(hold) {
+            self.grants.note_message(body.value);
             self.acquire(body, holder, kind);
         }
         self.mail.on_parcel(&mut self.cx, from, parcel);

@@ -23,9 +23,11 @@ For the last, the other way was to let that fetch go beyond the overdraft. It wo
 
 The reasoning missed two more, which a tester found on real nodes within the half hour: grants to [a dead host](../bugs/6261-a-dead-hosts-offers-hold-up-other-senders.md), and [bodies from the receiver's own](../bugs/6262-local-senders-starve-other-hosts.md). Neither counts now.
 
+"Few" was at first an eighth of a small store. An old test that sends 3 MiB to a store of 4 before it receives then hung, and rightly objected: the manual lets a sender count on 16 MiB. So it is now 16 MiB for any store. The simulator's bodies seldom add up to that, so it now tries the line far less.
+
 **What it costs.**
 
-- A program whose senders get over half of a store ahead, while the receiver waits for them by other means such as an MPI barrier, now waits for good. It used to work up to five quarters of the store. The manual had always said that `send` waits at 16 MiB unread.
+- A program whose senders get over half of a store ahead, while the receiver waits for them by other means, now waits for good ([6264](../bugs/6264-one-long-message-each-deadlocks-a-gather.md)). It used to work up to five quarters of the store. The manual had always said that `send` waits at 16 MiB unread.
 - A worker that waits in line may take its unread bodies into its own memory. As for any message that is passed over, each sender is held up at 32 MiB of those, plus the ones on their way.
 - Waiting bodies stay in their senders' stores ([6381](../bugs/6381-waiting-bodies-fill-their-senders-store.md)).
 - With many busy receivers on one host, their "few" can still add up to the whole store.

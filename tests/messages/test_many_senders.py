@@ -149,3 +149,10 @@ def test_senders_wait_though_their_bodies_are_more_than_their_own_store(start, c
     sends = crowd([connect(node) for _ in range(24)], connect(node))
     ended = wait(sends, timeout=40, return_when=FIRST_EXCEPTION).done
     demand(not any(isinstance(it.exception(), moorings.StoreFull) for it in ended), "StoreFull")
+
+
+@pytest.mark.xfail(reason="bug 6264", strict=True, raises=WrongAnswer)
+def test_each_worker_may_send_one_body_before_the_root_receives(start, connect):
+    others, small = with_a_small_host(start)
+    sends = crowd([connect(others[n % 2]) for n in range(6)], connect(small))
+    demand(not wait(sends, timeout=5).not_done, "senders wait for a root that waits for them")

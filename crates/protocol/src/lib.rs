@@ -61,7 +61,6 @@ pub use keeping::Store;
 pub use leaving::handover::LastCopies;
 pub use listing::holder::{Holder, LocalHold};
 pub use mail::deputy::{Deposit, KeptMail, Relay};
-pub use mail::grants::mailbox_body_bytes;
 pub use membership::Mismatch;
 pub use membership::reach::Health;
 pub use membership::silence::Silence;

@@ -44,7 +44,15 @@ use crate::{
     },
 };
 
-pub use moorings_protocol::mailbox_body_bytes;
+/// Senders are throttled once this much of long bodies waits for a worker, or this share of a
+/// small store. A share alone would let a few slow receivers fill a store of any size, and so hold
+/// up everyone's puts.
+const MAILBOX_BODY_BYTES: u64 = 32 << 20;
+const MAILBOX_SHARE_OF_STORE: u64 = 4;
+
+pub fn mailbox_body_bytes(memory_bytes: u64) -> u64 {
+    MAILBOX_BODY_BYTES.min(memory_bytes / MAILBOX_SHARE_OF_STORE)
+}
 
 const EXPELLED_REMEMBERED: usize = 16;
 

@@ -1,7 +1,7 @@
 //! Which long bodies may move to this host, and which wait on their senders' until its workers have read others.
 //!
-//! Invariant: an offer waits only while unread bodies take half of the store, and its own receiver has more
-//! of them than it would leave there when it passes them over. A grant whose sender has stalled does not
+//! Invariant: an offer waits only while unread bodies take half of the store, and its own receiver has over
+//! [`OWN_BYTES`] of them. A grant whose sender has stalled does not
 //! count, and nor does a body from this host, which never waits. So only that receiver can hold it up for long.
 
 use std::{
@@ -14,11 +14,8 @@ use crate::{Handle, NodeId, Settings, Time, ValueId, context::Context};
 /// With neither bytes nor its message for this long, a grant's sender has stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 
-/// Senders are throttled once this much of long bodies waits for a worker. A share of the store alone would let a
-/// few slow receivers fill one of any size. A worker leaves at most half as much there of those that it passes over.
-pub fn mailbox_body_bytes(store_bytes: u64) -> u64 {
-    (store_bytes / 4).min(32 << 20)
-}
+/// What any receiver may have unread. It leaves no more than this in the store of those that it passes over.
+const OWN_BYTES: u128 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Offer {
@@ -134,7 +131,6 @@ impl Grants {
 
     fn has_room_for(&self, receiver: u32, settings: &Settings) -> bool {
         let store_bytes = settings.store_bytes.min(settings.capacity);
-        self.all_bytes < u128::from(store_bytes / 2)
-            || self.bytes_of(receiver) <= u128::from(mailbox_body_bytes(store_bytes) / 2)
+        self.all_bytes < u128::from(store_bytes / 2) || self.bytes_of(receiver) <= OWN_BYTES
     }
 }

@@ -10,7 +10,9 @@
 
 The wait only peeks at the writer's news, and takes no turn. If a rank has yet to write after 5 s, it warns and goes on, since that rank may be waiting for the name. If the writer has ended and no call has said so, `publish` raises once. Raising whenever steps may be lost was rejected: it would fail the `publish` in a program's own recovery.
 
-**Cost.** A `publish` after a `write` waits for the slowest rank's write and one append, and looks each millisecond. After a step that left the stream one over its `keep`, only one step can be on its way until the next is confirmed. A job that loads a stream with both places taken waits in its first new `write`, and not its third.
+**Cost.** A `publish` after a `write` waits for the slowest rank's write and one append, and looks each millisecond. A job that loads a stream with both places taken waits in its first new `write`, and not its third.
+
+**What went wrong.** This caused [bug 6281](6281-a-team-hangs-on-a-stream-that-was-once-full.md) and [bug 6282](6282-a-publish-with-a-short-timeout-never-succeeds.md).
 
 **What is left.** Rank 0 being paused, or a share's backup taking 5 s, looks like a late rank. A checkpoint that is not a published name still needs a `flush` first. The model checker runs the new request, and its judge objects if a team's step waits below `keep` + 2.
 

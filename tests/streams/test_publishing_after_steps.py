@@ -1,6 +1,7 @@
 """A checkpoint that is published after a team's step never gets ahead of that step."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -66,8 +67,12 @@ def test_publish_waits_for_a_late_rank_and_then_goes_on_with_one_warning(teams, 
     with pytest.raises(moorings.Timeout, match="steps to be confirmed"):
         worker.publish("checkpoint", 0, timeout=0.1)
     assert a.published() == ["ocean"]
-    for name in "checkpoint", "another":
-        worker.publish(name, 0, timeout=SECONDS)
+    for _ in range(100):  # Short tries add up.
+        with contextlib.suppress(moorings.Timeout, moorings.Unavailable):
+            worker.publish("checkpoint", 0, timeout=1)
+            break
+    assert worker.lookup("checkpoint") == 0
+    worker.publish("another", 0, timeout=SECONDS)
     assert capfd.readouterr().err.count('publishing ahead of a step of "ocean"') == 1
 
 
@@ -80,6 +85,20 @@ def test_publish_says_once_that_a_step_has_gone_with_its_writer(teams, a, victim
         worker.publish("checkpoint", 0, timeout=SECONDS)
     assert a.published() == ["ocean"]
     worker.publish("status", "failed", timeout=SECONDS)
+
+
+def test_a_rank_can_be_two_steps_ahead_again_once_a_full_stream_has_emptied(teams, a):
+    writers, reader = open_writers(teams, keep=1), a.reader("ocean", cursor="out")
+    for day in 0, 1:
+        write_rows(writers, day)
+    assert on_each(writers, lambda it: it.flush(timeout=SECONDS)) == [None] * 4
+    for _ in range(2):
+        reader.read(timeout=SECONDS).done()
+    for rank, writer in enumerate(writers):
+        for day in 2, 3:
+            writer.write(row(rank, day), step=day, timeout=SECONDS)
+    close(writers)
+    assert steps_in(reader) == [2, 3]
 
 
 def test_a_rank_that_closes_beside_a_full_stream_disagrees_with_one_that_writes(teams):

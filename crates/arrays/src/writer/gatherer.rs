@@ -89,8 +89,15 @@ impl Gatherer {
         let mut layouts = Layouts { of_ranks, combined: None };
         let mut confirmed = 0;
         loop {
-            self.await_room(&writer, confirmed, wait)?;
-            let heard = (0..ids.len()).map(|rank| self.hear(rank, wait));
+            // No rank sends a share while the stream has all the steps that it takes. Closing needs no room.
+            while writer.excess() >= MOST_STEPS_AHEAD && !self.is_closing.load(Relaxed) {
+                self.await_room(&writer, confirmed, wait)?;
+            }
+            if writer.excess() >= MOST_STEPS_AHEAD {
+                // A rank that waits to write is to find out that it disagrees.
+                self.tell_all(News::Progress { confirmed, excess: 0 });
+            }
+            let heard = (0..ids.len()).map(|rank| self.hear(rank, (&writer, confirmed), wait));
             let heard = heard.collect::<Result<Vec<_>>>()?;
             let put = |layout: &[u8]| self.put_layout(layout, wait);
             let Some((step, payload, handles)) = assemble(&heard, &mut layouts, put)? else {
@@ -103,20 +110,16 @@ impl Gatherer {
         }
     }
 
-    /// While the stream has all the steps that it takes, no rank sends a share. Closing needs no room.
+    /// Returns once the stream would take a step, or rank 0 is closing. The ranks are told of any room that has come.
     fn await_room(&self, writer: &Writer, confirmed: u64, wait: Wait) -> Result<()> {
-        let is_closing = || self.is_closing.load(Relaxed);
+        let (is_closing, before) = (|| self.is_closing.load(Relaxed), writer.excess());
         let must_stop = || is_closing() || wait.check_interrupted("").is_err();
         let (wait, say_why) = (wait.unless(&must_stop), |why| self.tell_all(News::HeldUp(why)));
-        while writer.excess() >= MOST_STEPS_AHEAD {
-            match self.insist(wait, || writer.await_room(TELL_WHY_AFTER, say_why, wait)) {
-                // A rank that waits to write is to find out that it disagrees.
-                Err(_) if is_closing() => {
-                    self.tell_all(News::Progress { confirmed, excess: 0 });
-                    break;
-                }
-                outcome => outcome?,
-            }
+        match self.insist(wait, || writer.await_room(TELL_WHY_AFTER, say_why, wait)) {
+            Err(error) if error.kind == ErrorKind::Interrupted && is_closing() => {}
+            outcome => outcome?,
+        }
+        if writer.excess() != before {
             self.tell_all(News::Progress { confirmed, excess: writer.excess() });
         }
         Ok(())
@@ -130,17 +133,29 @@ impl Gatherer {
     }
 
     /// It comes once that rank's value is saved.
-    fn hear(&self, rank: usize, wait: Wait) -> Result<Message> {
+    fn hear(
+        &self,
+        rank: usize,
+        (writer, confirmed): (&Writer, u64),
+        wait: Wait,
+    ) -> Result<Message> {
         let Ranks { worker, ids, tag, .. } = &*self.shares;
         let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(tag) };
-        let message =
-            self.insist(wait, || worker.recv_selected(select, wait)).map_err(|error| {
-                if error.kind == ErrorKind::PeerGone {
-                    self.calls.ranks.has_gone(rank)
-                } else {
-                    error
+        let recv = || {
+            // One rank may need both places before another writes at all.
+            while (1..MOST_STEPS_AHEAD).contains(&writer.excess()) {
+                match worker.recv_selected(select, wait.cut_to(LOOK_AGAIN_AFTER)) {
+                    Err(error) if error.kind == ErrorKind::Timeout => {
+                        self.await_room(writer, confirmed, wait)?
+                    }
+                    heard => return heard,
                 }
-            })?;
+            }
+            worker.recv_selected(select, wait)
+        };
+        let message = self.insist(wait, recv).map_err(|error| {
+            if error.kind == ErrorKind::PeerGone { self.calls.ranks.has_gone(rank) } else { error }
+        })?;
         if message.handles.iter().any(Handle::went_with_its_sender) {
             return Err(self.calls.ranks.has_gone(rank));
         }

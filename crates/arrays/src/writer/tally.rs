@@ -5,7 +5,10 @@
 
 use std::{
     io::{Write, stderr},
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -28,6 +31,8 @@ pub(super) struct Tally {
     pub is_held_up: AtomicBool,
     /// The program has been told that the steps up to here may be lost.
     excused: AtomicU64,
+    /// How many steps a `publish` last waited for, and when the first of its tries began.
+    awaited: Mutex<(u64, Duration)>,
 }
 
 impl Tally {
@@ -40,7 +45,12 @@ impl WritesSteps for TeamWriter {
     fn await_steps(&self, wait: Wait) -> Result<()> {
         let Self { tally, name, .. } = self;
         let (ranks, sent) = (&self.calls.ranks, tally.sent.load(Relaxed));
-        let (began, mut timer) = (awake_time(), wait.start());
+        let mut awaited = ranks.worker.lock(&tally.awaited)?;
+        if awaited.0 < sent {
+            *awaited = (sent, awake_time());
+        }
+        let (began, mut timer) = (awaited.1, wait.start());
+        drop(awaited);
         // It ends here only as some call of the program's raises, or drops it.
         while !ranks.has_ended() && tally.excused.load(Relaxed) < sent {
             ranks.worker.check()?;

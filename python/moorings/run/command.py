@@ -103,11 +103,14 @@ class Command:
             self.code = NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN
             return self.code
         self._running = {child}
+        may_have_orphans = False
         while not os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            # Not at the command's own end, which must be timed. On a busy host this is slow.
+            if self._chore and may_have_orphans:
+                reap(self._orphans() - {child})
             is_busy = self._chore and signal.SIGTERM in self._warnings
             arrived = self._take_signal(POLL_SECONDS if is_busy else None)
-            if self._chore and arrived and arrived.si_signo == signal.SIGCHLD:
-                reap(self._orphans() - {child})
+            may_have_orphans = arrived is not None and arrived.si_signo == signal.SIGCHLD
             if self._chore and signal.SIGTERM in self._warnings:
                 self._chore.tend()
         # Until it is reaped, a signal that it has sent can be traced to it.

@@ -1,6 +1,7 @@
 """A wait for messages to be safe succeeds only once they are, or says that it gave up."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 from concurrent.futures import wait
@@ -9,7 +10,8 @@ import pytest
 
 import moorings
 import moorings.aio
-from support.faults import paused
+from support import WrongAnswer, demand
+from support.faults import pause, paused
 from support.open_bugs import begin
 
 DOUBT = "last messages are not known to have reached another host"
@@ -105,3 +107,16 @@ def test_a_worker_whose_node_has_gone_closes_in_silence(hosts, connect, capfd):
     here.kill()
     sender.close()
     assert DOUBT not in capfd.readouterr().err
+
+
+@pytest.mark.xfail(reason="bug 6267", strict=True, raises=WrongAnswer)
+def test_close_tells_of_messages_that_were_lost_just_before_it(hosts, connect, capfd):
+    here, there, _ = hosts
+    sender, receiver = connect(here), connect(there)
+    sender.send(receiver.id, "ebb")
+    pause(here.pid)
+    sender.send(receiver.id, "flood")
+    here.kill()
+    with contextlib.suppress(moorings.Expelled):
+        sender.close()
+        demand(DOUBT in capfd.readouterr().err, "close says nothing")

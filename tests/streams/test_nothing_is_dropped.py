@@ -14,9 +14,9 @@ from arrays.test_teams import SECONDS, on_each
 from moorings import Refused, Tile
 from streams.test_streams import drain
 from streams.test_team_writers import close, open_writers, row, steps_in, write_rows
-from support import await_empty, await_stats, eventually, noise
+from support import WrongAnswer, await_empty, await_stats, eventually, noise
 from support.faults import paused
-from support.open_bugs import begin
+from support.open_bugs import begin, must_not_raise
 from support.toolchain import PROGRAMS
 
 
@@ -40,6 +40,15 @@ def test_another_item_with_the_last_step_is_refused_and_the_writer_goes_on(a, re
                 out.append(other, step=0)
         assert out.append(("day", salt), step=1) == 1
     assert [it.fetch() for _, it in drain(a.reader("s", cursor="x"))] == ["temp", "salt"]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6283")
+def test_an_unchanged_object_that_pickles_otherwise_is_a_repeat(a):
+    out, gauges = a.writer("s", cursors=["x"]), np.ma.array([1.0, 2.0], mask=[False, True])
+    out.append(gauges, step=0)
+    repr(gauges)  # That gives it a fill value.
+    with must_not_raise(Refused):
+        assert out.append(gauges, step=0) == 0
 
 
 def test_two_tasks_that_append_one_step_at_once_add_one_item_and_hear_of_the_other(a):

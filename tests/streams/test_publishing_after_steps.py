@@ -10,6 +10,8 @@ import moorings.aio
 from arrays.test_teams import SECONDS, on_each
 from streams.test_callers_at_once import handling, signal_soon
 from streams.test_team_writers import close, open_writers, row, steps_in, write_rows
+from support import WrongAnswer
+from support.faults import paused
 from support.open_bugs import begin
 
 
@@ -74,6 +76,22 @@ def test_publish_waits_for_a_late_rank_and_then_goes_on_with_one_warning(teams, 
     assert worker.lookup("checkpoint") == 0
     worker.publish("another", 0, timeout=SECONDS)
     assert capfd.readouterr().err.count('publishing ahead of a step of "ocean"') == 1
+
+
+SLOW_SHARE = pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6284")
+
+
+@pytest.mark.parametrize("size", [1, pytest.param(2, marks=SLOW_SHARE)])
+def test_publish_waits_on_for_a_step_that_has_yet_to_reach_its_backup(start, connect, capfd, size):
+    nodes = start(2).nodes
+    workers = [connect(nodes[0]) for _ in range(size)]
+    writers = open_writers([moorings.Team(it, [it.id for it in workers]) for it in workers])
+    with paused(nodes[1].pid):
+        write_rows(writers, 0)
+        with pytest.raises(moorings.Error):
+            workers[0].publish("checkpoint", 0, timeout=7)
+    if "publishing ahead" in capfd.readouterr().err:
+        raise WrongAnswer("it gave up on a step that every rank had written")
 
 
 @pytest.mark.parametrize("victim", [0, 3])

@@ -76,7 +76,10 @@ impl WritesSteps for TeamWriter {
                     if may_pass(&why) { ErrorKind::NotSaved } else { why.kind },
                     message,
                 ));
-            } else if !is_held_up && awake_time() >= began + PATIENCE_FOR_OTHER_RANKS {
+            } else if !is_held_up
+                && ranks.ids.len() > 1
+                && awake_time() >= began + PATIENCE_FOR_OTHER_RANKS
+            {
                 tally.excused.fetch_max(sent, Relaxed);
                 _ = writeln!(
                     stderr(),

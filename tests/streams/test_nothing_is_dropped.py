@@ -16,7 +16,7 @@ from streams.test_streams import drain
 from streams.test_team_writers import close, open_writers, row, steps_in, write_rows
 from support import WrongAnswer, await_empty, await_stats, eventually, noise
 from support.faults import paused
-from support.open_bugs import begin, must_not_raise
+from support.open_bugs import begin, demand_empty, must_not_raise
 from support.toolchain import PROGRAMS
 
 
@@ -151,6 +151,16 @@ def test_other_fields_with_a_teams_last_step_are_refused_and_the_writer_goes_on(
     assert steps_in(a.reader("ocean", cursor="out")) == [0, 1]
     a.unpublish("ocean")
     await_empty(a)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6285")
+def test_an_unpublished_step_is_freed_while_its_teams_writer_is_open(a):
+    out = moorings.Team(a, [a.id]).writer("s", cursors=["x"])
+    out.write(row(0, 0), step=0)
+    out.flush(timeout=SECONDS)
+    a.unpublish("s")
+    demand_empty(a)
 
 
 def test_a_write_that_timed_out_is_carried_on_although_its_values_pickle_otherwise(teams, a):

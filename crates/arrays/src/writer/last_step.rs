@@ -1,7 +1,7 @@
 //! What a rank last wrote under a step, so that a repeat can be told from other fields with the same step.
 //!
 //! The tiles are compared with their stored value, so that no step pays for a checksum. Holding that value takes no
-//! room, since it is on its way or the stream's newest.
+//! room, as long as it is on its way or the stream's newest.
 
 use moorings_client::{Handle, Order, Result, StartedPut, Wait, layers::refused};
 use moorings_streams::Fingerprint;

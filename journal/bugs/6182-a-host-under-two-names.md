@@ -1,6 +1,6 @@
 # 6182: a host under two names stops the job
 
-**Found by** a model that tested the launcher's lists of hosts.
+**Found by** a model that tested the last release.
 
 **How it showed.** A host file had `localhost` and the host's own name. Two nodes were started there, and the job failed with advice about `--directory`.
 

@@ -3,8 +3,9 @@
 import pytest
 
 import moorings
-from support import MB, eventually
+from support import MB, WrongAnswer, eventually
 from support.faults import declare_dead
+from support.open_bugs import must_not_raise
 
 SMALL = [bytes([number]) * (MB // 4) for number in range(8)]
 LARGE = bytes(24 * MB)
@@ -53,3 +54,28 @@ def test_the_large_one_gets_its_backup_once_a_host_has_room(scene, connect):
     other = connect(added)
     reader.send(other, large)
     assert other.recv(timeout=60).body.fetch(timeout=60) == LARGE
+
+
+@pytest.mark.slow
+def test_a_host_that_is_too_small_for_a_value_is_not_named_as_its_keeper(scene, connect):
+    cluster, reader, _, large = scene
+    owner, backup, small_host = cluster.nodes
+    declare_dead(backup.id, owner)
+    eventually(lambda: backup.id not in large.hosts)
+    assert large.hosts == [owner.id]
+    reader.send(bystander := connect(cluster.add_node(memory=16 * MB)), large)
+    theirs = bystander.recv(timeout=30).body
+    owner.kill()
+    declare_dead(owner.id, small_host)
+    for handle in large, theirs:
+        eventually(lambda handle=handle: not handle.hosts)
+        with pytest.raises(moorings.ValueLost):
+            handle.fetch_slab(slice(0, 8), timeout=60)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="bug 6265", strict=True, raises=WrongAnswer)
+def test_small_values_get_tickets_before_the_dead_keeper_is_declared_dead(scene):
+    _, reader, small, _ = scene
+    with must_not_raise(moorings.Timeout, moorings.Unavailable):
+        reader.dumps(small, timeout=5)

@@ -152,7 +152,9 @@ impl Handle {
     pub fn hosts(&self, wait: Wait) -> Result<Vec<String>> {
         self.worker().admit(&[self], wait)?;
         let session = self.session();
-        let asking = session.start_if(|| Ok(self.listed()?.map(|it| Call::Keepers(it.value))))?;
+        let asking = session.start_if(|| {
+            Ok(self.listed()?.map(|it| Call::Keepers { value: it.value, size: it.size }))
+        })?;
         match asking.map(|call| call.finish("the node", wait)).transpose()? {
             None => Ok(Vec::new()),
             Some(Outcome::Nodes(all)) => Ok(all.iter().map(ToString::to_string).collect()),

@@ -94,7 +94,7 @@ impl Worker {
         }
         let session = self.session();
         let is_kept = |value| -> Result<bool> {
-            let keepers = session.call(Call::Keepers(value), "the node", wait)?;
+            let keepers = session.call(Call::Keepers { value, size: 0 }, "the node", wait)?;
             Ok(matches!(keepers, Outcome::Nodes(all) if !all.is_empty()))
         };
         for rivalry in session.with_outbox(|outbox| outbox.nests.rivals_in(containers)) {

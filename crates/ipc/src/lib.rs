@@ -307,7 +307,11 @@ pub enum Call {
     /// at once, and otherwise `Nothing`.
     CreateWarm { len: u64 },
     /// Gives `Nodes`: the members that keep this value, the owner first.
-    Keepers(ValueId),
+    Keepers {
+        value: ValueId,
+        /// It leaves out those whose stores are smaller.
+        size: u64,
+    },
     /// Gives `Stream`. A name that [`check_published_name`] refuses is garbage.
     Stream(Box<moorings_types::streams::Call>),
 }

@@ -68,10 +68,9 @@ impl CallHandler<'_> {
                 let part = slab.or_else(|| is_spilled.then(|| Slab::range(0..handle.size)));
                 Waiting::Fetch(Fetch::begin(node, key, handle, part, self.now)?, Default::default())
             }
-            Call::Keepers(value) => {
+            Call::Keepers { value, size } => {
                 let view = node.view();
-                let keepers = view.group_of(value).into_iter().flat_map(|group| &group.keepers);
-                let mut keepers = Vec::from_iter(keepers.copied());
+                let mut keepers = Vec::from_iter(view.keepers_of(value, size));
                 keepers.retain(|keeper| view.members.contains_key(keeper));
                 keepers.sort_by_key(|&keeper| Some(keeper) != view.owner_of(value));
                 self.answer(key, Ok(Outcome::Nodes(keepers)));
@@ -300,7 +299,25 @@ impl CallHandler<'_> {
         self.workers.notify(worker, &Notice::Done(id, answer));
     }
 
-    fn on_failed(&mut self, key: CallKey, reason: Reason) {
+    /// For a fetch of a value whose group has no member left but some that are too small for it.
+    fn why_none_has(&mut self, key: CallKey) -> Option<Reason> {
+        let (handle, view) = (self.calls.fetch(key)?.0.handle, self.host.node()?.view());
+        view.owner_of(handle.value)?;
+        match view
+            .keepers_of(handle.value, handle.size)
+            .map(|keeper| view.members.contains_key(&keeper))
+            .max()
+        {
+            None => Some(Reason::ValueLost),
+            Some(false) => Some(Reason::Down),
+            Some(true) => None,
+        }
+    }
+
+    fn on_failed(&mut self, key: CallKey, mut reason: Reason) {
+        if reason == Reason::Abandoned {
+            reason = self.why_none_has(key).unwrap_or(reason);
+        }
         let lacked_room = self.calls.fetch(key).and_then(|(fetch, ..)| fetch.lacked_room());
         if let (Reason::Abandoned, Some(len)) = (reason, lacked_room) {
             return self.answer(key, Err(self.store_full(len)));

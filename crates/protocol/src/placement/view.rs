@@ -311,6 +311,14 @@ impl View {
         group.keepers.iter().copied().filter(answers)
     }
 
+    /// The keepers, absent or not, whose stores are large enough to have this value.
+    pub fn keepers_of(&self, value: ValueId, size: u64) -> impl Iterator<Item = NodeId> {
+        let keepers = self.group_of(value).into_iter().flat_map(|group| &group.keepers);
+        keepers
+            .copied()
+            .filter(move |keeper| self.profile_of(*keeper).is_none_or(|it| size <= it.store_bytes))
+    }
+
     /// The groups that this node can put values in.
     pub fn open_groups_of(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
         let groups = self.groups.iter().map(|(id, group)| (*id, group));

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use moorings_protocol::Settings;
+use moorings_protocol::{
+    CallId, Settings,
+    admission::{PutKind, PutRequest},
+};
 use rayon::prelude::*;
 
 use crate::{
@@ -101,6 +104,10 @@ fn shedding_leaves_a_consumer_room_for_its_results() {
 /// A producer goes on through its refusals, until it has filled seven eighths of every store. Says whether its consumer
 /// can then put a result of a third of a store, without that letting the producer run further ahead.
 fn late_consumer_has_room(seed: u64, settings: Settings) -> bool {
+    run_a_producer_ahead(seed, settings).put(1, CAPACITY / 3, None, seconds(20))
+}
+
+fn run_a_producer_ahead(seed: u64, settings: Settings) -> Scene {
     let mut rng = Rng::with_seed(seed);
     let (hosts, size) = (rng.usize(3..8), rng.u64(MB..4 * MB));
     let memory = [given, by_default][rng.usize(..2)](CAPACITY);
@@ -113,7 +120,19 @@ fn late_consumer_has_room(seed: u64, settings: Settings) -> bool {
     }
     let used = Vec::from_iter((0..hosts).map(|machine| scene.cluster.used_bytes(machine)));
     assert!(used.iter().all(|it| *it <= CAPACITY), "seed {seed}: the producer has taken {used:?}");
-    scene.put(1, CAPACITY / 3, None, seconds(20))
+    scene
+}
+
+/// Bug 6268.
+#[test]
+fn nor_does_what_has_been_shed_keep_a_long_message_out() {
+    for seed in 0..4 {
+        let mut scene = run_a_producer_ahead(seed, Settings::default());
+        let call = (scene.cluster.add_worker(1), CallId(0));
+        let (len, since) = (CAPACITY / 3, scene.cluster.now);
+        scene.wait(seconds(2));
+        assert!(scene.cluster.take_room(1, PutRequest { call, len, since, kind: PutKind::Body }));
+    }
 }
 
 /// Bug 6169.

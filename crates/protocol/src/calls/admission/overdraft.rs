@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use super::{
-    Admission, PutKind, PutRequest, Space,
+    Admission, PutRequest, Space,
     reservation::{Asker, Request},
 };
 use crate::{Node, Room, Time, ValueId};
@@ -20,16 +20,15 @@ const SHARE_LEFT_FOR_FETCHES: u64 = 16;
 const AFTER_WAITING: Duration = Duration::from_secs(1);
 
 impl<S: Space> Admission<S> {
-    /// For a put that [`Self::room_for_put`] has just refused.
+    /// For a put or a long body that [`Self::room_for_put`] has just refused.
     pub fn put_beside_shed(
         &mut self,
-        PutRequest { call, len, since, kind }: PutRequest,
+        PutRequest { call, len, since, .. }: PutRequest,
         node: &Node,
         now: Time,
     ) -> Option<S::Stretch> {
         let request = Request { by: Asker::Put(call), len, since };
-        (kind != PutKind::Body && node.is_within_own_share(len))
-            .then(|| self.beside_shed(request, node, now))?
+        node.is_within_own_share(len).then(|| self.beside_shed(request, node, now))?
     }
 
     pub(super) fn back_up_beside_shed(

@@ -23,7 +23,9 @@ For the last, the other way was to let that fetch go beyond the overdraft. It wo
 
 The reasoning missed two more, which a tester found on real nodes within the half hour: grants to [a dead host](../bugs/6261-a-dead-hosts-offers-hold-up-other-senders.md), and [bodies from the receiver's own](../bugs/6262-local-senders-starve-other-hosts.md). Neither counts now.
 
-"Few" was at first an eighth of a small store. An old test that sends 3 MiB to a store of 4 before it receives then hung, and rightly objected: the manual lets a sender count on 16 MiB. So it is now 16 MiB for any store. The simulator's bodies seldom add up to that, so it now tries the line far less.
+"Few" was at first an eighth of a small store. An old test that sends 3 MiB to a store of 4 before it receives then hung, and rightly objected: the manual lets a sender count on 16 MiB. So it is now 16 MiB for any store.
+
+The simulator's workers may end with bodies unread, and others in line behind those. Its judge then demands that all else has healed, and that by its own count enough is unread. The workers read, and the line must shrink until it is empty.
 
 **What it costs.**
 

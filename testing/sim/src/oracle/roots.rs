@@ -25,7 +25,7 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub(super) fn held(&self) -> impl Iterator<Item = &Handle> {
+    pub fn held(&self) -> impl Iterator<Item = &Handle> {
         self.handles.iter().chain(self.mailbox.iter().flat_map(|bundle| &bundle.outer))
     }
 }

@@ -1,6 +1,6 @@
 //! A host that dies while its mail waits for a silent receiver, or for a put. And bodies that wait in line.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{Trial, faults::Fault};
 use crate::{
@@ -13,6 +13,9 @@ impl Trial {
     /// have, the line must be shorter.
     pub(super) fn read_long_bodies(&mut self) -> Verdict {
         let mut waiting = self.bodies_in_line();
+        if waiting > 0 {
+            self.check_only_bodies_wait()?;
+        }
         while waiting > 0 {
             let workers = self.oracle.workers.iter().map(|(id, worker)| (*id, worker.machine));
             for actor in Vec::from_iter(workers) {
@@ -28,6 +31,32 @@ impl Trial {
                 Progress,
                 "{waiting} bodies wait, though all others were read"
             );
+        }
+        Ok(())
+    }
+
+    /// All else must have healed by now, and the workers must have enough unread to explain a line.
+    fn check_only_bodies_wait(&mut self) -> Verdict {
+        self.give_up_for_want_of_room()?;
+        let held = self.oracle.workers.values().flat_map(|worker| worker.held());
+        let unread =
+            BTreeMap::from_iter(held.filter(|it| it.is_body).map(|it| (it.value, it.size)));
+        let stores = self.cluster.machines.iter().filter_map(|it| Some(it.memory?.capacity));
+        let half = stores.fold(self.cluster.settings.capacity, u64::min) / 2;
+        let bytes: u64 = unread.values().sum();
+        ensure!(bytes > 16 << 20 && bytes >= half, Progress, "bodies wait behind {bytes} bytes");
+        let mut in_line = Vec::new();
+        for (id, worker) in &mut self.oracle.workers {
+            let node = self.cluster.node(worker.machine);
+            let is_in_line = |call: &_| node.is_some_and(|it| it.is_body_in_line(*id, *call));
+            for call in Vec::from_iter(worker.calls.keys().copied().filter(is_in_line)) {
+                in_line.extend(worker.calls.remove(&call).map(|state| (*id, call, state)));
+            }
+        }
+        self.oracle.check_healed(&self.cluster)?;
+        self.oracle.check_covered(&self.cluster)?;
+        for (id, call, state) in in_line {
+            self.worker(id).calls.insert(call, state);
         }
         Ok(())
     }

@@ -14,7 +14,7 @@
 | Let any put overdraw while its host's workers hold under half. | Not built. By what it holds, the producer qualifies, and the consumer does not, since the messages to it hold everything. |
 | The same, by what they have put. | Not built. Every full cluster would go beyond `--memory`, with no shedding to blame. |
 
-**What is left.** A job that has no memory free beyond its stores can still be stuck in this way.
+**What is left.** A job that has no memory free beyond its stores can still be stuck in this way. That is [bug 6341](6341-shedding-with-no-memory-to-spare.md).
 
 **Cost.** A store may go beyond `--memory` with no fault. Each such put waits 1 s for its own host, and perhaps 1 s for its backup. A group has one more field.
 

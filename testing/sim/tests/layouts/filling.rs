@@ -207,3 +207,16 @@ fn a_put_finds_the_only_other_host_that_has_room_for_it() {
         assert!(scene.put(0, 25 * MB, None, seconds(20)), "host {other} was not found");
     }
 }
+
+/// Bug 6341.
+#[test]
+#[should_panic(expected = "the consumer has no room")]
+fn a_late_consumer_has_room_in_a_job_with_no_memory_to_spare() {
+    let memories = [crate::with_none_to_spare(CAPACITY); 4];
+    let mut scene = Scene::new(0, Settings::default(), &memories, 0);
+    scene.boot(0..4);
+    while scene.put(0, MB, None, seconds(20)) {
+        scene.hand_on(1);
+    }
+    assert!(scene.put(1, CAPACITY / 3, None, seconds(20)), "the consumer has no room");
+}

@@ -959,3 +959,115 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [5892: a dead voter's last answer let a stop beside its death stop the log](5892-a-dead-voters-last-answer.md)
 - [Bug 5911: a rank that was expelled in a plan's run raised `Refused`, and blamed another rank](5911-an-expelled-rank-blames-another.md)
 - [Bug 5941: a reader of a step waits for a silent host, though the backup has its tiles](5941-a-step-waits-for-a-silent-owner.md) **Open.**
+- [Bug 6001: among over 64 hosts, one late answer switches safe mail off](6001-one-late-answer-switches-safe-mail-off.md)
+- [Bug 6002: with no fault, puts keep both copies in one rack](6002-puts-stay-in-one-rack-beside-full-ones.md)
+- [Bug 6003: mail is given to a deputy that is known to be slow](6003-mail-goes-to-a-slow-deputy.md)
+- [Bug 6004: `dumps` does not wait for mail during an election](6004-dumps-does-not-wait-during-an-election.md)
+- [Bug 6021: a confirmed save of many cursors can never be loaded](6021-a-save-of-many-cursors-never-loads.md)
+- [Bug 6022: writers that open at once stop the log for good](6022-writers-that-open-at-once-stop-the-log.md)
+- [Bug 6023: new cursors on a long stream stall every host](6023-new-cursors-on-a-long-stream.md)
+- [Bug 6024: beside long streams, a salvage takes live hosts for silent](6024-a-salvage-takes-live-hosts-for-silent.md)
+- [Bug 6026: removing a long stream stops its host](6026-removing-a-long-stream-stops-its-host.md)
+- [Bug 6027: `status` leaves out streams in silence](6027-status-leaves-out-streams.md)
+- [Bug 6028: an awaited item's body fails for good after a short pause](6028-an-awaited-body-fails-for-good.md)
+- [Bug 6029: a rank's death leaves a model with a plan and a writer hanging](6029-a-death-leaves-a-plan-and-a-writer-hanging.md)
+- [Bug 6030: opening one of a team's two writers again hangs every rank](6030-reopening-one-of-two-writers-hangs.md)
+- [Bug 6041: small values get no backup, because a large one is in their group](6041-small-values-beside-a-large-one.md)
+- [Bug 6042: each sender gets one long message past a full mailbox](6042-each-sender-passes-a-full-mailbox.md)
+- [Bug 6044: one backup keeps a put out of a cluster that is all but empty](6044-one-backup-keeps-a-put-out.md)
+- [Bug 6045: full stores are not repaired, beside free memory](6045-repairs-stop-at-a-quarter.md)
+- [Bug 6046: a large host's put never asks the other large host](6046-a-large-host-never-finds-the-other.md)
+- [Bug 6047: mail for a paused host takes twice its bound](6047-mail-for-a-paused-host-takes-twice-its-bound.md)
+- [Bug 6051: a long message fails behind others that are moving](6051-a-long-message-fails-behind-others.md)
+- [Bug 6061: Fortran reads a step's field transposed](6061-fortran-reads-a-field-transposed.md)
+- [Bug 6062: many awaited appends stall their event loop](6062-many-awaited-appends-stall-the-loop.md)
+- [Bug 6063: the transpose of a component stores another component](6063-a-transposed-component.md)
+- [Bug 6064: closing a writer in a signal's handler hangs](6064-closing-a-writer-in-a-handler-hangs.md)
+- [Bug 6065: `done` returns without storing its state](6065-done-returns-without-storing-its-state.md)
+- [Bug 6068: a step's field expires in a pool's queue](6068-a-field-expires-in-a-queue.md)
+- [Bug 6069: a forked child hangs as it leaves a writer's block](6069-a-forked-child-hangs-in-a-writer.md)
+- [Bug 6070: a repeated `write` is refused once its values were printed](6070-a-repeated-write-is-refused.md)
+- [Bug 6071: a set of cursors refuses a team's writer](6071-a-set-of-cursors-is-refused.md)
+- [Bug 6072: a text that Fortran writes beside a step's fields is cut at a zero](6072-a-steps-text-is-cut-at-a-zero.md)
+- [Bug 6073: threads that write a step's tiles end the writer](6073-threads-that-write-tiles-end-the-writer.md)
+- [Bug 6074: a rank that ends just after joining gives the others `Refused`](6074-a-rank-that-ends-after-joining.md)
+- [Bug 6077: a lone rank's failed step leaves a silent gap](6077-a-lone-ranks-failed-step-leaves-a-gap.md)
+- [Bug 6078: an interrupted plot loses the newest item](6078-an-interrupted-plot-loses-the-newest-item.md)
+- [6081: a job starts with no room for its save](6081-a-job-starts-with-no-room-for-its-save.md)
+- [Bug 6082: going on from a salvage brings back unpublished names](6082-a-salvage-brings-back-names.md)
+- [Bug 6083: an orderly stop is reported as a loss](6083-an-orderly-stop-is-reported-as-a-loss.md)
+- [Bug 6085: a frozen node's salvage takes a live run back](6085-a-frozen-nodes-salvage-takes-names-back.md)
+- [6101: a crash is saved for its exit code](6101-a-crash-is-saved-for-its-exit-code.md)
+- [6102: one signal reaches the model twice](6102-one-signal-reaches-the-model-twice.md)
+- [6103: a script dies, and the nodes stop under its model](6103-a-script-dies-and-the-nodes-stop-under-its-model.md)
+- [Bug 6104: another item with the same step is confirmed and lost](6104-another-item-with-the-same-step.md)
+- [Bug 6106: tiles and values that only other ranks give vanish](6106-other-ranks-keys-vanish.md)
+- [6107: `MPIEXEC_TIMEOUT` kills the nodes](6107-mpiexec-timeout-kills-the-nodes.md)
+- [Bug 6109: a stopped job leaves a silent gap in its output](6109-a-stopped-job-leaves-a-gap.md)
+- [Bug 6110: a dataset that another library reads lazily is stored as a path](6110-a-dataset-is-stored-as-a-path.md)
+- [6112: hosts after a colon are dropped](6112-hosts-after-a-colon-are-dropped.md)
+- [6121: a cancelled job waits for its dead reader](6121-a-cancelled-job-waits-for-its-dead-reader.md)
+- [Bug 6122: `resume` drops steps that the stream never had](6122-resume-drops-steps-that-the-stream-never-had.md)
+- [6124: a job on two hosts is not saved in time after it loses one](6124-a-job-on-two-hosts-is-not-saved-in-time.md)
+- [6125: a cancelled job waits for its command, and is not saved](6125-a-cancelled-job-waits-for-its-command.md)
+- [Bug 6126: the guide's work queue discards sound work](6126-the-guides-queue-discards-work.md)
+- [6127: a host that falls silent holds up the last save](6127-a-silent-host-holds-up-the-last-save.md)
+- [Bug 6142: a put fails behind others' fetches from its host](6142-a-put-fails-behind-fetches.md)
+- [Bug 6145: after 65,536 named senders, `recv` can't get a message that it has](6145-a-name-is-forgotten-with-its-message-unread.md)
+- [Bug 6146: a repair waits behind ordinary fetches, and a later death loses the value](6146-a-repair-waits-behind-fetches.md)
+- [Bug 6148: later long messages keep out the oldest, and `recv` fails for good](6148-later-bodies-keep-out-the-oldest.md)
+- [Bug 6161: a rack that is cut off confirms puts, which die with it](6161-a-cut-off-rack-confirms-puts.md)
+- [Bug 6162: `dumps` and `close` return before messages that a cut then loses](6162-close-returns-before-mail-that-a-cut-loses.md)
+- [Bug 6163: puts and publishes fail behind other workers' short messages](6163-calls-fail-behind-short-messages.md)
+- [Bug 6164: a stop loses last copies, beside a host that is drained and empty](6164-a-stop-gives-up-beside-a-drained-host.md)
+- [Bug 6165: a salvage of names in doubt loads with no word](6165-a-salvage-in-doubt-loads-in-silence.md)
+- [6166: a lock that holds on one host lets a job start before a save](6166-a-lock-that-holds-on-one-host.md)
+- [Bug 6168: a death just after a stop begins stops the log, and the stop then loses values](6168-a-stop-gives-up-while-the-log-is-down.md)
+- [Bug 6169: a producer fills seven eighths of every store, and its consumer can never put a result](6169-shedding-wedges-a-late-consumer.md)
+- [Bug 6170: a stream that has lost its last cursor drops confirmed items](6170-a-stream-with-no-cursor-drops-its-items.md)
+- [Bug 6171: SciPy's `Normal` comes back as the standard normal](6171-a-normal-becomes-standard.md)
+- [Bug 6176: a damaged spilled copy still counts 10 s later](6176-a-damaged-spill-still-counts.md)
+- [Bug 6181: a limit on memory above a container is missed](6181-a-limit-above-a-container.md)
+- [6182: a host under two names stops the job](6182-a-host-under-two-names.md)
+- [Bug 6201: safe messages are dropped while their deputy is forwarding them](6201-forwards-are-dropped-while-they-arrive.md)
+- [Bug 6202: a lookup never ends while its name is published again and again](6202-a-lookup-never-ends.md)
+- [Bug 6203: a stop gives up on a sent put whose bytes are moving](6203-a-stop-gives-up-on-a-moving-put.md)
+- [Bug 6205: a stop fails a sent put whose backup leaves](6205-a-stop-fails-a-sent-put.md)
+- [Bug 6224: an executor that breaks hangs, once a handle has passed through it](6224-a-broken-executor-hangs.md)
+- [Bug 6225: after `shutdown(wait=False)`, an executor's later children get a dropped handle](6225-initargs-after-a-shutdown.md)
+- [Bug 6241: the drain of a host with a failed disk never ends](6241-a-drain-beside-a-failed-disk.md)
+- [Bug 6242: the stop of a host with a failed disk loses its sound values too](6242-a-stop-beside-a-failed-disk.md)
+- [Bug 6243: a salvage waits 5 s for each value on a hung disk](6243-a-salvage-waits-on-a-hung-disk.md)
+- [6244: a hung sync keeps other hosts from saving the job](6244-a-hung-sync-keeps-other-hosts-from-saving.md)
+- [Bug 6245: a thousand saves in one directory can't be loaded](6245-a-thousand-prefixes-cannot-be-loaded.md)
+- [Bug 6246: a spill disk that spoils every copy is never given up](6246-a-disk-that-spoils-every-copy.md)
+- [Bug 6247: a replaced writer's `close` reports success](6247-a-replaced-writers-close-reports-success.md)
+- [Bug 6249: the scrub finds only four damaged copies a second](6249-a-wiped-disk-of-small-copies.md)
+- [Bug 6250: a dead spill disk still counts while its host has memory free](6250-a-dead-disk-beside-free-memory.md)
+- [Bug 6261: a dead host's offers hold up every other sender's long messages](6261-a-dead-hosts-offers-hold-up-other-senders.md)
+- [Bug 6262: senders on the receiver's own host starve all others](6262-local-senders-starve-other-hosts.md)
+- [Bug 6263: closing a `LocalCluster` that has joined a full cluster never ends](6263-closing-a-joined-cluster-hangs.md)
+- [Bug 6264: one long message from each worker can deadlock a gather](6264-one-long-message-each-deadlocks-a-gather.md) **Open.**
+- [Bug 6265: small values that have their backups again can't be published, beside a large one](6265-tickets-wait-beside-a-large-value.md) **Open.**
+- [Bug 6266: `hosts` names a backup that can never have the value](6266-hosts-names-a-keeper-that-is-too-small.md)
+- [Bug 6267: `close` says nothing of mail that was lost just before it](6267-close-is-silent-after-its-node-has-gone.md) **Open.**
+- [Bug 6268: shedding still stops a consumer that sends its result](6268-shedding-keeps-a-long-message-out.md)
+- [6271: a batch script's own alarm sets the job's work aside](6271-a-batch-scripts-own-alarm-sets-the-work-aside.md)
+- [6272: a plot that outlives the model costs its last checkpoint](6272-a-plot-that-outlives-the-model-costs-its-last-checkpoint.md)
+- [6273: an early save fails the model's own save](6273-an-early-save-fails-the-models-own-save.md)
+- [Bug 6274: an item that does not fit stops an asyncio reader for good](6274-an-item-that-does-not-fit-stops-a-reader.md)
+- [Bug 6275: a cancelled append with a used step stops its writer for good](6275-a-cancelled-append-stops-its-writer.md)
+- [6276: an idle plot with a handler holds a job for 300 s](6276-an-idle-plot-with-a-handler-holds-a-job.md)
+- [6277: the launcher kills a warned model's `tee`](6277-the-launcher-kills-a-warned-models-tee.md)
+- [Bug 6278: a failed run throws away steps that every rank wrote](6278-a-failed-run-throws-away-written-steps.md)
+- [6279: a job with a survivor is never salvaged](6279-a-job-with-a-survivor-is-never-salvaged.md)
+- [Bug 6281: a team hangs on an empty stream that was once full](6281-a-team-hangs-on-a-stream-that-was-once-full.md)
+- [Bug 6282: a `publish` with a short timeout never succeeds](6282-a-publish-with-a-short-timeout-never-succeeds.md)
+- [Bug 6283: an unchanged object can be refused as a repeat](6283-an-unchanged-object-is-refused-as-a-repeat.md) **Open.**
+- [Bug 6284: a checkpoint gets ahead of a step that is still moving](6284-a-checkpoint-passes-a-step-that-is-moving.md) **Open.**
+- [Bug 6285: a team's open writer holds its last step](6285-an-open-writer-holds-its-last-step.md) **Open.**
+- [6301: the supervisor's handler enters itself](6301-the-supervisors-handler-enters-itself.md)
+- [6302: a suspended launcher takes a made-up signal](6302-a-suspended-launcher-takes-a-made-up-signal.md)
+- [Bug 6321: a salvage before the recovery hides the same doubt](6321-a-salvage-before-the-recovery-hides-the-doubt.md)
+- [Bug 6322: an item costs the square of its readers](6322-an-item-costs-the-square-of-its-readers.md)
+- [Bug 6381: long messages that wait fill their senders' own store](6381-waiting-bodies-fill-their-senders-store.md) **Open.**

@@ -68,6 +68,7 @@
 - [Mended containers](mended-containers.md). How `publish` saves a lost value again inside a container.
 - [Moving a value's bytes between hosts](bulk-transfer.md). Page faults, why `sendfile` lost and then won, and going round a silent source.
 - [Published names](published-names.md). A record and a ticket that can't change in one step, a fence with no transaction, and restoring from the keepers.
+- [Puts and racks](puts-and-racks.md). A put stays in its own rack only on the log's word that no other answers.
 - [Scrubbing](scrubbing.md). Reading spilled copies in the background, and copies that are kept but don't count.
 - [Several streams for one value](stripes.md). Stripes, the sizes beside Ray and MPI, and how RDMA would fit.
 - [Slabs](slabs.md). Who gathers a halo, masked arrays, and a lazy dataset with nothing to open.
@@ -76,9 +77,11 @@
 - [TLS from one secret, and what it cost](tls.md). Authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Taking memory back from a worker that is paused in a call](paused-workers.md). Taking its room back, although it may yet write or read there.
 - [The 1 MB exchange at full load](exchange-latency.md). Where the wait at full load goes, and what shortened it.
+- [The end of a job](the-end-of-a-job.md). A job is saved without waiting for its command or a silent host, and a signal reaches its model once.
 - [The huge pages that were not there](huge-pages.md). A safeguard that had switched them off.
 - [The store: where a node's values lie, and how memory goes back](store.md). Reusing warm pages, and still giving memory back.
 - [The workers' CPU for a handoff](workers-cpu.md). Nine small changes that win back half of what a handoff had come to cost more.
+- [Turns for each errand](turns-for-each-errand.md). Fetches, backups, repairs and long bodies wait in separate lines at each source.
 - [Unreadable copies](unreadable-copies.md). Mending one, and who may say that a value is lost.
 - [Warm memory](warm-memory.md). Pages and mappings that wait for the next value, and backups that do not rotate.
 - [When a value should travel with its handle](carrying.md). When a fetched value should travel with its handle.
@@ -90,11 +93,13 @@
 - [A team's steps, beside SST](steps-beside-sst.md). Copying past the caches, whole values for readers that take all, and a layout that is fetched once.
 - [A team's writer](team-writer.md). One value for each rank and step, gathered by a thread of rank 0.
 - [Arrays and saves are crates above the client](crates-above-the-client.md). What left the core, and what had to stay.
+- [How far a team's end reaches](how-far-a-teams-end-reaches.md). Which plans and writers end when one fails, so that no rank waits for one that has gone off to recover.
 - [Joining a team by name](joining-a-team.md). How ranks that were launched apart meet under a name.
 - [Plans that wrap round, and plans of many blocks](plans-of-blocks.md). One kind of plan for periodic axes, blocks and folds.
 - [Streams in saves](streams-in-saves.md). A stream is one name with an image and many objects, and a load restores it in the entry that commits the other names.
 - [Streams](streams.md). One state machine in the log's table, who waits where, and its checks.
 - [The queue's rate](the-queues-rate.md). A queue's rate is set by its readers' round trips through the log. Running the log on its connections' thread gave 26%.
+- [What a repeat is](what-a-repeat-is.md). How a stream tells a repeated call from another item or state, without a checksum of every tile.
 
 ## The client's rules
 
@@ -115,6 +120,7 @@
 - [A failure that fed on itself](overload.md). Why a failure among hundreds of hosts fed on itself, and the rules that stop it.
 - [A handoff at full load: what is left to cut](cold-handoffs.md). The CPU of a handoff at full load, its roofline, and why 21 cores needs another protocol.
 - [A long message that was passed over stayed in the store](passed-over-bodies.md). A long message that stayed in the store.
+- [A wait for safety succeeds only with safe mail](waits-for-safety.md). When a wait for safe mail may end, what close and an exit do if it can't, and how a slow deputy is got round.
 - [Calls beside repairs](calls-beside-repairs.md). Lookups that wait for no repair, and repairs that give way to one that a call waits for.
 - [Datagrams and rings](datagrams-and-rings.md). Links over UDP gained a third of a core and a twelfth of the typical exchange, and io_uring made it slower. Neither is kept.
 - [Fewer hops in a put and a fetch](fewer-hops.md). Values that leave with their message, transfers on the loop, and what each kind of hop costs.
@@ -132,6 +138,7 @@
 - [Ranks that step together](burst.md). Ranks that step together: the load, its floors and its profile.
 - [Removing direct delivery, and getting the rate back](removing-direct-delivery.md). What gave the full load its rate back, and the trials that did not.
 - [Room ahead, in huge pages](room-ahead.md). Why no room is leased, and reused pages are made huge instead.
+- [Room is granted before a body moves](room-for-long-bodies.md). Why a receiver's host grants room before a long body moves, and how that is kept from making new deadlocks.
 - [Safe mail: one rule in place of two deputies](safe-mail.md). How a sender knows that a second host has its mail, who the deputy is, and why long bodies go ahead. It supersedes the first deputies.
 - [Sealing a draft](sealing-drafts.md). Cold addresses until the seal, then warm pages.
 - [Short puts](short-puts.md). One call, bytes on the link, and why no room is leased ahead.
@@ -180,7 +187,9 @@
 - [Stopping a node](stopping.md). Why it first finds an heir for each group, and how a whole cluster still stops at once.
 - [The simulator runs `recover`](simulating-recover.md). An operator in the simulator, and the two faults that it found.
 - [The simulator's excuses, and its lost scenes](narrower-excuses.md). What each was narrowed to, and what then failed.
+- [The sizes of the log's entries](sizes-of-entries.md). Why a long operation goes through the log in pieces, and why no call is refused for its length.
 - [Views through the log](views-through-the-log.md). Making lost, repeated and late requests harmless without a compare-and-swap.
 - [Voters and the feed: one way to catch up](voters-and-the-feed.md). Followers take a batched feed, and voters catch up by it too.
+- [What a salvage takes](what-a-salvage-takes.md). Which table a salvage believes, when its names are in doubt, and how its save stands to earlier ones.
 - [Where a node remembers its cluster](notes-for-a-successor.md). Where a node remembers its cluster.
 - [Who may have the last copy](who-may-keep.md). Why the ready line warns of every silent node.

@@ -1070,4 +1070,5 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [6302: a suspended launcher takes a made-up signal](6302-a-suspended-launcher-takes-a-made-up-signal.md)
 - [Bug 6321: a salvage before the recovery hides the same doubt](6321-a-salvage-before-the-recovery-hides-the-doubt.md)
 - [Bug 6322: an item costs the square of its readers](6322-an-item-costs-the-square-of-its-readers.md)
+- [Bug 6341: shedding still stops a late consumer, in a job with no memory to spare](6341-shedding-with-no-memory-to-spare.md) **Open.**
 - [Bug 6381: long messages that wait fill their senders' own store](6381-waiting-bodies-fill-their-senders-store.md) **Open.**

@@ -5,15 +5,15 @@ import re
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
 
 import moorings
-from support import MB, MOORINGS, eventually, noise
+from support import MB, MOORINGS, WrongAnswer, demand, eventually, noise
 from support.network import PORT, Hosts, isolated, shell
-from support.open_bugs import begin
+from support.open_bugs import begin, narrow_the_link_to
 
 pytestmark = pytest.mark.slow
 
@@ -361,3 +361,30 @@ def test_a_publish_ends_though_small_hosts_copy_a_little_in_turn(start, connect,
     cap_the_link()
     cluster.nodes[1].kill()
     assert isinstance(begin(worker.publish, "state", handles).exception(120), moorings.Unavailable)
+
+
+@isolated
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 6052")
+def test_a_fetch_waits_its_turn_for_room_behind_smaller_ones(tmp_path, start, connect):
+    cluster = start(2, memory="256MiB")
+    maker = connect(cluster.nodes[0])
+    made = [maker.put(noise(size * MB)) for size in [5] * 9 + [20]]
+    reader = connect(node := cluster.add_node(memory="32MiB"))
+    own = [reader.put(noise(11 * MB // 4)) for _ in range(10)]
+    maker.send(reader.id, made)
+    handles = reader.recv(timeout=60).body
+    narrow_the_link_to(node, 10)
+
+    def read(handle):
+        with handle:
+            handle.fetch()
+
+    fetches = []
+    for handle in handles:
+        fetches.append(begin(read, handle))
+        time.sleep(0.05)
+    ended = wait(fetches, 25, FIRST_EXCEPTION).done
+    shell("tc qdisc del dev lo root")
+    del own
+    wait(fetches, 60)
+    demand(not any(it.exception() for it in ended), [it.exception() for it in ended])

@@ -19,9 +19,11 @@ from support import (
     MOORINGS,
     SETTLE_SECONDS,
     WARM_POOL_BYTES,
+    WrongAnswer,
     await_empty,
     await_stats,
     command,
+    demand,
     eventually,
     noise,
     shared_bytes,
@@ -532,3 +534,15 @@ def test_a_dead_nodes_pin_gives_the_right_bytes_or_an_error(pair):
     eventually(lambda: not receiver.alive)
     with pytest.raises(moorings.Expelled):
         handles[1].fetch()
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6204")
+def test_a_small_value_is_carried_after_fetch_async(start, connect):
+    cluster = start(3)
+    maker = connect(cluster.nodes[0])
+    made = maker.put(b"tide" * 200)
+    reader = connect(next(node for node in cluster.nodes if node.id not in made.hosts))
+    maker.send(reader.id, made)
+    handle = reader.recv(timeout=60).body
+    assert handle.fetch_async().result(60) == b"tide" * 200
+    demand(handle.carried, "it is not carried")

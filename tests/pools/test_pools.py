@@ -17,7 +17,17 @@ import pytest
 
 import moorings
 import moorings.aio
-from support import MB, SETTLE_SECONDS, await_empty, demand, eventually, noise
+from support import (
+    MB,
+    SETTLE_SECONDS,
+    WrongAnswer,
+    await_empty,
+    demand,
+    eventually,
+    noise,
+    other_python,
+)
+from support.open_bugs import run_apart
 
 SIZE = 100_000
 SECONDS = 60
@@ -399,3 +409,33 @@ def test_handles_may_be_dropped_once_a_pool_has_their_flat_iterator(start, conne
         except moorings.HandleDropped as error:
             demand(False, repr(error))
     await_empty(worker)
+
+
+BUFFERED_MAP = """
+import os, sys, time
+from concurrent.futures import ProcessPoolExecutor
+import moorings, numpy
+
+os.environ["MOORINGS_NODE"] = sys.argv[1]
+worker = moorings.connect()
+with ProcessPoolExecutor(1) as executor:
+    handles = [worker.put(numpy.full(5000, n)) for n in range(6)]
+    results = executor.map(numpy.array, handles, buffersize=2)
+    for handle in handles:
+        handle.drop()
+    deadline = time.monotonic() + 15
+    while worker.stats()["values"] and time.monotonic() < deadline:
+        time.sleep(0.1)
+    try:
+        print(*(result[0] for result in results))
+    except moorings.HandleDropped as error:
+        print(error)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6223")
+def test_a_map_with_a_buffer_holds_all_of_its_list(a):
+    python = sys.executable if sys.version_info >= (3, 14) else other_python()
+    code, said = run_apart(BUFFERED_MAP, a.address, python=python)
+    assert code == 0
+    demand(said == "0 1 2 3 4 5\n", said)

@@ -19,8 +19,19 @@ import pytest
 import moorings
 import moorings.aio
 from moorings import aio
-from support import MB, await_empty, await_stats, command, demand, eventually, noise, script
+from support import (
+    MB,
+    WrongAnswer,
+    await_empty,
+    await_stats,
+    command,
+    demand,
+    eventually,
+    noise,
+    script,
+)
 from support.faults import paused
+from support.open_bugs import must_not_raise
 
 
 def on_a_loop(test):
@@ -437,3 +448,43 @@ def test_an_asyncio_close_needs_no_thread_of_the_default_executor(start, connect
 
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         demand(asyncio.run(closes(pool)), "close has not returned")
+
+
+@contextlib.asynccontextmanager
+async def meanwhile(calls):
+    """Gives their tasks, and cancels those in the end."""
+    tasks = [asyncio.ensure_future(call) for call in calls]
+    try:
+        yield tasks
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 6221")
+@on_a_loop
+async def test_sends_to_an_id_are_not_held_up_by_many_that_wait_for_names(cluster, b):
+    async with (
+        await aio.connect(cluster.nodes[0].address) as worker,
+        meanwhile(worker.send(f"member-{n}", "go", timeout=100) for n in range(500)),
+    ):
+        await asyncio.sleep(1)
+        async with meanwhile(worker.send(b.id, n) for n in range(500)) as answers:
+            sent, waiting = await asyncio.wait(answers, timeout=3)
+            demand(not waiting and not any(it.exception() for it in sent), "they are held up")
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 6222")
+@on_a_loop
+async def test_with_no_leader_a_send_to_an_id_does_not_wait_for_one_to_a_name(cluster, b, c):
+    async with await aio.connect(cluster.nodes[0].address) as worker:
+        await worker.send(c.id, "first")
+        c.recv(timeout=60)
+        with paused(cluster.arbiter.pid):
+            await asyncio.sleep(2)
+            async with meanwhile([worker.send("b", "report")]):
+                await asyncio.sleep(0.2)
+                with must_not_raise(moorings.Timeout):
+                    await worker.send(c.id, "halo", timeout=2)
+        assert c.recv(timeout=60).body == "halo"

@@ -18,7 +18,9 @@ from support import (
     MB,
     RECLAIM_SECONDS,
     WARM_POOL_BYTES,
+    WrongAnswer,
     await_empty,
+    demand,
     eventually,
     noise,
     script,
@@ -27,6 +29,7 @@ from support import (
 )
 from support.faults import Saved, await_pools_only, keepers, paused
 from support.network import cut_off, isolated, shell
+from support.open_bugs import must_not_raise
 
 LONGEST = 32 << 10
 
@@ -568,3 +571,13 @@ def test_it_does_not_blame_the_backup_for_a_writer_that_is_held_up(start):
                 assert shared_bytes(owner) < LONG_SIZE and shared_bytes(spare) <= WARM_POOL_BYTES
                 time.sleep(0.05)
         assert writer.stdout.readline() == "saved\n"
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 6048")
+def test_a_seal_keeps_to_its_timeout_and_blames_no_backup_for_its_own_copy(start, connect):
+    draft = connect(start(2, memory="1GiB").nodes[0]).create(400 * MB // 8)
+    draft.array[:] = 1
+    began = time.monotonic()
+    with must_not_raise(moorings.NotSaved), contextlib.suppress(moorings.Timeout):
+        draft.seal(timeout=0.01)
+    demand((took := time.monotonic() - began) < 0.11, f"it took {took} s")

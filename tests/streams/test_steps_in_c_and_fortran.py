@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import moorings
-from support import ROOT, await_empty
+from support import ROOT, WrongAnswer, await_empty, demand
 from support.toolchain import PROGRAMS, need
 
 
@@ -65,3 +65,15 @@ def test_a_models_output_survives_kills_and_a_stop_and_matches_a_serial_run(tool
     # The second job went on from a restart.
     assert output.count("starts with day") == 2 and output.count("starts with day 1\n") == 1
     assert "match the serial run bit for bit" in output
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6066")
+def test_fortran_reads_a_steps_number_whatever_is_beside_it(tools, cluster, a, tmp_path):
+    now = np.float64(0.5)
+    with moorings.Team(a, [a.id]).writer("ocean", cursors=["out"]) as out:
+        for beside in {}, {"start": now, "now": now}, {"depths": np.arange(3.0)}:
+            out.write({"day": 7, "sst": moorings.Tile(np.zeros(3), 0, 3), **beside})
+    program = tools.compile_fortran(PROGRAMS / "days_of_steps.f90", tmp_path)
+    alone, *others = tools.run(program, node=cluster.nodes[1]).splitlines()
+    assert alone == "7"
+    demand(others == ["7", "7"], others)

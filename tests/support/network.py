@@ -157,7 +157,7 @@ class Hosts:
 
     SHARED_FLAGS = ("--copies", "--no-backups", "--expel-after", "--encrypt-values")
 
-    def __init__(self, directory, attacker=None, flags=(), count=HOSTS):
+    def __init__(self, directory, attacker=None, flags=(), count=HOSTS, files=512):
         self.directory, self.addresses, self.nodes = directory, [], []
         (directory / "secret").touch(0o600)
         (directory / "secret").write_text(os.urandom(32).hex())
@@ -168,7 +168,8 @@ class Hosts:
         for number in range(count):
             address, enter = add_host(number)
             self.addresses.append((address, PORT))
-            words = [*enter, "prlimit", "--nofile=512", MOORINGS, "node", "--memory=512MiB", *flags]
+            words = [*enter, "prlimit", f"--nofile={files}", MOORINGS, "node"]
+            words += ["--memory=512MiB", *flags]
             words += [f"--listen={address}:{PORT}", f"--join={self.arbiter.listen}"]
             words.append("--print-joined")  # So a restart does not wait for repairs.
             words += [f"--socket=/run/{number}.sock", f"--secret-file={directory}/secret"]

@@ -15,7 +15,8 @@ from dask.tokenize import tokenize
 import moorings
 import moorings.xarray
 from moorings import GlobalArray
-from support import await_empty, demand
+from support import WrongAnswer, await_empty, demand
+from support.open_bugs import run_apart
 from support.tilings import offset_of, random_boxes, random_field
 from with_dask.scenes import dask_on
 
@@ -128,3 +129,30 @@ def test_a_decoded_variable_has_another_token_than_its_stored_numbers(a):
     packed = xr.Dataset({"u": ("x", np.ones(10_000), {"scale_factor": 100.0})})
     lazy = moorings.xarray.store(a, packed)
     assert tokenize(xr.decode_cf(lazy)) != tokenize(lazy.drop_attrs())
+
+
+WITH_QUERY_PLANNING = """
+import os, sys
+os.environ["DASK_ARRAY__QUERY_PLANNING"] = "True"
+import dask.array, moorings, numpy
+
+worker = moorings.connect(sys.argv[1])
+for make in (
+    lambda: worker.put(dask.array.ones(4, chunks=2)).fetch(),
+    lambda: moorings.GlobalArray(4, [(0, worker.put(numpy.ones(4)))]).to_dask(),
+):
+    try:
+        assert make().sum().compute() == 4
+    except moorings.Refused:
+        pass
+    except (AttributeError, TypeError) as error:
+        print(repr(error))
+"""
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 6111")
+def test_an_array_with_query_planning_works_or_is_refused(a):
+    """It is not strict, since a newer Dask may differ."""
+    code, errors = run_apart(WITH_QUERY_PLANNING, a.address)
+    assert code == 0
+    demand(not errors, errors)

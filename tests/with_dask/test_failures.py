@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from support import WrongAnswer, await_empty, demand
+from support.open_bugs import run_apart
 
 COPY_OF_A_VOID_RESULT = """
 import sys
@@ -378,3 +379,54 @@ def test_a_sound_tile_can_be_read_beside_a_lost_one_from_dask(start, connect):
     assert program.returncode == 0
     demand(answer == "1.0\n", answer.strip())
     await_empty(connect(cluster.nodes[-1]))
+
+
+KILLED_AS_TASKS_ARE_SENT = """
+import gc, os, signal, sys, threading, time
+from pathlib import Path
+import moorings, moorings.dask, numpy
+from distributed import Client, LocalCluster
+
+class SlowToPickle:
+    def __getstate__(self):
+        if threading.current_thread() is not threading.main_thread() and not sending.exists():
+            sending.touch()
+            time.sleep(2)
+
+def first(handle, settings):
+    return handle.fetch()[0]
+
+os.environ["MOORINGS_NODE"], sending = sys.argv[1], Path(sys.argv[2])
+worker = moorings.connect()
+with LocalCluster(n_workers=2, dashboard_address=None, silence_logs=50) as dask:
+    with Client(dask) as client:
+        moorings.dask.attach(client)
+        address, pid = client.run(os.getpid).popitem()
+        there = {"workers": address, "allow_other_workers": True}
+        # It falls behind with its reading, so that its death resets the connection.
+        os.kill(pid, signal.SIGSTOP)
+        earlier = client.submit(int, **there)
+        time.sleep(1)
+        handles = [worker.put(numpy.full(5000, n)) for n in range(5)]
+        futures = client.map(first, handles, settings=SlowToPickle(), **there)
+        for handle in handles:
+            handle.drop()
+        while not sending.exists():
+            time.sleep(0.01)
+        os.kill(pid, signal.SIGKILL)
+        assert client.gather(futures) == [*range(5)]
+        del futures, earlier
+        deadline = time.monotonic() + 15
+        while (left := worker.stats()["values"]) and time.monotonic() < deadline:
+            time.sleep(1)
+            gc.collect()
+        print(left)
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 6226")
+def test_the_arguments_that_were_on_their_way_to_a_killed_worker_are_freed(a, tmp_path):
+    code, left = run_apart(KILLED_AS_TASKS_ARE_SENT, a.address, tmp_path / "sending", seconds=240)
+    assert code == 0
+    demand(left == "0\n", f"{left} values stay")

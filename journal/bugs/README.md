@@ -967,6 +967,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6022: writers that open at once stop the log for good](6022-writers-that-open-at-once-stop-the-log.md)
 - [Bug 6023: new cursors on a long stream stall every host](6023-new-cursors-on-a-long-stream.md)
 - [Bug 6024: beside long streams, a salvage takes live hosts for silent](6024-a-salvage-takes-live-hosts-for-silent.md)
+- [Bug 6025: slow plots end a writer that drops](6025-slow-plots-end-a-dropping-writer.md) **Open.**
 - [Bug 6026: removing a long stream stops its host](6026-removing-a-long-stream-stops-its-host.md)
 - [Bug 6027: `status` leaves out streams in silence](6027-status-leaves-out-streams.md)
 - [Bug 6028: an awaited item's body fails for good after a short pause](6028-an-awaited-body-fails-for-good.md)
@@ -974,16 +975,23 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6030: opening one of a team's two writers again hangs every rank](6030-reopening-one-of-two-writers-hangs.md)
 - [Bug 6041: small values get no backup, because a large one is in their group](6041-small-values-beside-a-large-one.md)
 - [Bug 6042: each sender gets one long message past a full mailbox](6042-each-sender-passes-a-full-mailbox.md)
+- [Bug 6043: small values take ten times the store](6043-small-values-take-ten-times-the-store.md) **Open.**
 - [Bug 6044: one backup keeps a put out of a cluster that is all but empty](6044-one-backup-keeps-a-put-out.md)
 - [Bug 6045: full stores are not repaired, beside free memory](6045-repairs-stop-at-a-quarter.md)
 - [Bug 6046: a large host's put never asks the other large host](6046-a-large-host-never-finds-the-other.md)
 - [Bug 6047: mail for a paused host takes twice its bound](6047-mail-for-a-paused-host-takes-twice-its-bound.md)
+- [Bug 6048: `seal` ignores its timeout, and blames the backup](6048-seal-ignores-its-timeout.md) **Open.**
+- [Bug 6049: a node's tables keep their peak](6049-a-nodes-tables-keep-their-peak.md) **Open.**
+- [Bug 6050: fetches that wait for their turn take gigabytes outside the store](6050-waiting-fetches-take-gigabytes.md) **Open.**
 - [Bug 6051: a long message fails behind others that are moving](6051-a-long-message-fails-behind-others.md)
+- [Bug 6052: a fetch fails in a moving line because it is larger than those ahead](6052-a-larger-fetch-fails-behind-others.md) **Open.**
 - [Bug 6061: Fortran reads a step's field transposed](6061-fortran-reads-a-field-transposed.md)
 - [Bug 6062: many awaited appends stall their event loop](6062-many-awaited-appends-stall-the-loop.md)
 - [Bug 6063: the transpose of a component stores another component](6063-a-transposed-component.md)
 - [Bug 6064: closing a writer in a signal's handler hangs](6064-closing-a-writer-in-a-handler-hangs.md)
 - [Bug 6065: `done` returns without storing its state](6065-done-returns-without-storing-its-state.md)
+- [Bug 6066: one of a step's values hides the others from C and Fortran](6066-one-value-hides-a-steps-others.md) **Open.**
+- [Bug 6067: an item that is done keeps the values that were dropped](6067-a-done-item-keeps-its-values.md) **Open.**
 - [Bug 6068: a step's field expires in a pool's queue](6068-a-field-expires-in-a-queue.md)
 - [Bug 6069: a forked child hangs as it leaves a writer's block](6069-a-forked-child-hangs-in-a-writer.md)
 - [Bug 6070: a repeated `write` is refused once its values were printed](6070-a-repeated-write-is-refused.md)
@@ -991,6 +999,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6072: a text that Fortran writes beside a step's fields is cut at a zero](6072-a-steps-text-is-cut-at-a-zero.md)
 - [Bug 6073: threads that write a step's tiles end the writer](6073-threads-that-write-tiles-end-the-writer.md)
 - [Bug 6074: a rank that ends just after joining gives the others `Refused`](6074-a-rank-that-ends-after-joining.md)
+- [Bug 6076: sending a step's field ignores its timeout](6076-sending-a-field-ignores-its-timeout.md) **Open.**
 - [Bug 6077: a lone rank's failed step leaves a silent gap](6077-a-lone-ranks-failed-step-leaves-a-gap.md)
 - [Bug 6078: an interrupted plot loses the newest item](6078-an-interrupted-plot-loses-the-newest-item.md)
 - [6081: a job starts with no room for its save](6081-a-job-starts-with-no-room-for-its-save.md)
@@ -1005,6 +1014,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [6107: `MPIEXEC_TIMEOUT` kills the nodes](6107-mpiexec-timeout-kills-the-nodes.md)
 - [Bug 6109: a stopped job leaves a silent gap in its output](6109-a-stopped-job-leaves-a-gap.md)
 - [Bug 6110: a dataset that another library reads lazily is stored as a path](6110-a-dataset-is-stored-as-a-path.md)
+- [Bug 6111: a Dask array with query planning can't be put](6111-dask-with-query-planning.md) **Open.**
 - [6112: hosts after a colon are dropped](6112-hosts-after-a-colon-are-dropped.md)
 - [6121: a cancelled job waits for its dead reader](6121-a-cancelled-job-waits-for-its-dead-reader.md)
 - [Bug 6122: `resume` drops steps that the stream never had](6122-resume-drops-steps-that-the-stream-never-had.md)
@@ -1012,10 +1022,13 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [6125: a cancelled job waits for its command, and is not saved](6125-a-cancelled-job-waits-for-its-command.md)
 - [Bug 6126: the guide's work queue discards sound work](6126-the-guides-queue-discards-work.md)
 - [6127: a host that falls silent holds up the last save](6127-a-silent-host-holds-up-the-last-save.md)
+- [Bug 6141: a node keeps memory for every worker that has closed](6141-a-node-keeps-memory-for-closed-workers.md) **Open.**
 - [Bug 6142: a put fails behind others' fetches from its host](6142-a-put-fails-behind-fetches.md)
 - [Bug 6145: after 65,536 named senders, `recv` can't get a message that it has](6145-a-name-is-forgotten-with-its-message-unread.md)
 - [Bug 6146: a repair waits behind ordinary fetches, and a later death loses the value](6146-a-repair-waits-behind-fetches.md)
+- [Bug 6147: workers take a node's last open files](6147-workers-take-a-nodes-last-files.md) **Open.**
 - [Bug 6148: later long messages keep out the oldest, and `recv` fails for good](6148-later-bodies-keep-out-the-oldest.md)
+- [Bug 6150: a host behind a long queue is expelled](6150-a-host-behind-a-long-queue-is-expelled.md) **Open.**
 - [Bug 6161: a rack that is cut off confirms puts, which die with it](6161-a-cut-off-rack-confirms-puts.md)
 - [Bug 6162: `dumps` and `close` return before messages that a cut then loses](6162-close-returns-before-mail-that-a-cut-loses.md)
 - [Bug 6163: puts and publishes fail behind other workers' short messages](6163-calls-fail-behind-short-messages.md)
@@ -1026,15 +1039,24 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6169: a producer fills seven eighths of every store, and its consumer can never put a result](6169-shedding-wedges-a-late-consumer.md)
 - [Bug 6170: a stream that has lost its last cursor drops confirmed items](6170-a-stream-with-no-cursor-drops-its-items.md)
 - [Bug 6171: SciPy's `Normal` comes back as the standard normal](6171-a-normal-becomes-standard.md)
+- [Bug 6172: a writer's next step takes the room of the one before](6172-a-writers-next-step-takes-its-room.md) **Open.**
+- [Bug 6173: the read of a small item waits for a whole repair](6173-a-read-waits-for-a-whole-repair.md) **Open.**
+- [Bug 6174: a team waits for a node whose process has ended](6174-a-team-waits-for-an-ended-node.md) **Open.**
 - [Bug 6176: a damaged spilled copy still counts 10 s later](6176-a-damaged-spill-still-counts.md)
+- [Bug 6177: a loaded ticket is open again after two deaths](6177-a-loaded-ticket-is-open-again.md)
 - [Bug 6181: a limit on memory above a container is missed](6181-a-limit-above-a-container.md)
 - [6182: a host under two names stops the job](6182-a-host-under-two-names.md)
 - [Bug 6201: safe messages are dropped while their deputy is forwarding them](6201-forwards-are-dropped-while-they-arrive.md)
 - [Bug 6202: a lookup never ends while its name is published again and again](6202-a-lookup-never-ends.md)
 - [Bug 6203: a stop gives up on a sent put whose bytes are moving](6203-a-stop-gives-up-on-a-moving-put.md)
+- [Bug 6204: `fetch_async` never carries a small value](6204-fetch-async-carries-nothing.md) **Open.**
 - [Bug 6205: a stop fails a sent put whose backup leaves](6205-a-stop-fails-a-sent-put.md)
+- [Bug 6221: awaited sends to an id time out beside many that wait for names](6221-sends-to-ids-behind-sends-to-names.md) **Open.**
+- [Bug 6222: with no leader, an awaited send to an id waits for one to a name](6222-with-no-leader-a-send-to-an-id-waits.md) **Open.**
+- [Bug 6223: a `map` with a buffer loses the handles that it was given](6223-a-buffered-map-loses-its-handles.md) **Open.**
 - [Bug 6224: an executor that breaks hangs, once a handle has passed through it](6224-a-broken-executor-hangs.md)
 - [Bug 6225: after `shutdown(wait=False)`, an executor's later children get a dropped handle](6225-initargs-after-a-shutdown.md)
+- [Bug 6226: a killed Dask worker leaves the arguments that were on their way to it](6226-a-killed-dask-worker-leaves-arguments.md) **Open.**
 - [Bug 6241: the drain of a host with a failed disk never ends](6241-a-drain-beside-a-failed-disk.md)
 - [Bug 6242: the stop of a host with a failed disk loses its sound values too](6242-a-stop-beside-a-failed-disk.md)
 - [Bug 6243: a salvage waits 5 s for each value on a hung disk](6243-a-salvage-waits-on-a-hung-disk.md)
@@ -1042,6 +1064,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6245: a thousand saves in one directory can't be loaded](6245-a-thousand-prefixes-cannot-be-loaded.md)
 - [Bug 6246: a spill disk that spoils every copy is never given up](6246-a-disk-that-spoils-every-copy.md)
 - [Bug 6247: a replaced writer's `close` reports success](6247-a-replaced-writers-close-reports-success.md)
+- [Bug 6248: a few hung blocks keep a disk's sound copies from other hosts](6248-hung-blocks-keep-sound-copies-from-others.md) **Open.**
 - [Bug 6249: the scrub finds only four damaged copies a second](6249-a-wiped-disk-of-small-copies.md)
 - [Bug 6250: a dead spill disk still counts while its host has memory free](6250-a-dead-disk-beside-free-memory.md)
 - [Bug 6261: a dead host's offers hold up every other sender's long messages](6261-a-dead-hosts-offers-hold-up-other-senders.md)

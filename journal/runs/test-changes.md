@@ -957,3 +957,7 @@ The fix of [bug 1590](../bugs/1590-a-settled-fill-value.md) undid a digest. `tes
 
 The case `loss` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` failed now and then, because of [bug 1642](../bugs/1642-a-slow-sender-is-no-slow-backup.md). Its set-up is kept unchanged, as the case `loss_beside_slow_senders`.
 `loss` now shows bug 1562 alone: every host's way to the owner is capped alike, and only full packets queue. The limit, load, rate, loss and demands are the same. A tester wrote it, and saw it fail in three runs of three on programs without the fix of 1562. A second reader has compared the two.
+
+## A death just before a drop
+
+Statement 4 of `oracle/damage.rs` blamed the dropping of a third keeper for the copy of another, which had crashed 49 ms before the request left. It now counts a keeper that died with a good copy before its owner could have had any sign of that. [Bug 6351](../bugs/6351-a-drop-is-blamed-for-a-death.md) has the exact conditions. No seed, limit or load has changed.

@@ -334,6 +334,9 @@ impl Cluster {
 
     pub(super) fn tell_log(&mut self, machine: usize, message: ToLog) {
         if let ToLog::Request(Request::Changes(asked)) = &message {
+            if self.trace {
+                println!("{:.4?} {asked:?}", self.now);
+            }
             self.word_of_damage.on_changes(self.now, &asked.changes);
         }
         let Place { control, clock_ahead, .. } = &mut self.log.places[machine];

@@ -323,6 +323,10 @@ impl Cluster {
     }
 
     pub fn crash(&mut self, machine: usize) {
+        if let Some(Process { node: Some(node), store, .. }) = &self.machines[machine].process {
+            let good = store.keys().copied().filter(|id| self.can_read(machine, *id)).collect();
+            self.word_of_damage.on_death(self.now, *node, good);
+        }
         let node = self.machines[machine].process.take().and_then(|process| process.node);
         self.machines[machine].life += 1;
         self.end_control(machine);

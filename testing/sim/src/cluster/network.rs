@@ -184,7 +184,11 @@ impl Cluster {
     }
 
     pub(super) fn on_reset(&mut self, machine: usize, connection: &Shared) {
-        let to = connection.borrow().to;
+        let (from, to) = (connection.borrow().from, connection.borrow().to);
+        if self.trace {
+            println!("{:.4?} {from} sees a connection to {to} break", self.now);
+        }
+        self.word_of_damage.on_reset(self.now, (from, to));
         let present = self.process(machine).peers.get(&to).and_then(|p| p.connection.as_ref());
         if present.is_some_and(|present| Rc::ptr_eq(present, connection)) {
             self.reconnect(machine, to);

@@ -83,7 +83,8 @@ impl Oracle {
 
     /// Statement 4. Nobody can know of damage that has not been read, or that the newcomer has just
     /// died or been called dead, or of its damage while word of that is on its way. So those
-    /// copies count after the step.
+    /// copies count after the step. A keeper whose death came too late to hold back a drop is
+    /// counted as if it had died just after it.
     pub(super) fn check_none_left_behind(&self, cluster: &Cluster, before: &View) -> Verdict {
         let machine = |keeper: &NodeId| cluster.log.machine_of(*keeper);
         let is_alive = |keeper: &&NodeId| !self.is_dead(cluster, **keeper);
@@ -110,7 +111,12 @@ impl Oracle {
                         || is_too_late(*k)
                 }
             });
-            let (had, has) = (had.count(), has.count());
+            let owner = before.group_of(id).and_then(|group| group.owner).filter(|_| is_drop);
+            let died_unnoticed = |k: &&NodeId| {
+                owner.is_some_and(|it| cluster.word_of_damage.died_unnoticed(it, **k, id, epoch))
+            };
+            let just_died = new.iter().filter(died_unnoticed).count();
+            let (had, has) = (had.count() + just_died, has.count() + just_died);
             let is_short = has < had.min(cluster.settings.copies)
                 && self.trace(cluster.now, Certainty::Must).contains(&id);
             ensure!(!is_short, Saved, "{id} went from {had} good copies to {has}");

@@ -21,7 +21,7 @@ The first draft was just that, with "and always one". Each row below is a progra
 
 For the last, the other way was to let that fetch go beyond the overdraft. It would have added one more kind of room, and raised the most that a store can take.
 
-The reasoning missed two more, which a tester found on real nodes within the half hour: grants to [a dead host](../bugs/6261-a-dead-hosts-offers-hold-up-other-senders.md), and [bodies from the receiver's own](../bugs/6262-local-senders-starve-other-hosts.md). Neither counts now.
+The reasoning missed two more, which a model that attacked the fix found on real nodes within the half hour: grants to [a dead host](../bugs/6261-a-dead-hosts-offers-hold-up-other-senders.md), and [bodies from the receiver's own](../bugs/6262-local-senders-starve-other-hosts.md). Neither counts now.
 
 "Few" was at first an eighth of a small store. An old test that sends 3 MiB to a store of 4 before it receives then hung, and rightly objected: the manual lets a sender count on 16 MiB. So it is now 16 MiB for any store.
 

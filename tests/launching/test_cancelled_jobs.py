@@ -11,10 +11,11 @@ import pytest
 
 import moorings
 from launching.test_run import descendants, launched, python
-from support import MOORINGS, arbiter_of, command, eventually, is_gone, leave_out
+from support import MOORINGS, WrongAnswer, arbiter_of, command, eventually, is_gone, leave_out
 from support.checkpointed_jobs import Job, SteeredJob, saved_day
 from support.faults import paused
 from support.network import isolated, shell
+from support.open_bugs import demand_soon
 from support.toolchain import need
 
 
@@ -226,3 +227,14 @@ def test_a_job_with_no_log_is_salvaged_without_waiting_for_its_scripts_model(fol
             job.warn(send=os.killpg)
             eventually(lambda: any(folder.glob("salvaged-*")), 120, job.said)
     assert saved_day(next(folder.glob("salvaged-*"))) == 1
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 6303")
+def test_nor_does_its_salvage_wait_for_a_command_that_is_stuck(folder):
+    with SteeredJob(folder, hosts=3) as job:
+        job.publish(1)
+        with paused(job.node(2).pid):
+            arbiter_of(job).kill()
+            job.warn(send=os.killpg)
+            demand_soon(lambda: any(folder.glob("sa*-*")), 30, "nothing has been written")

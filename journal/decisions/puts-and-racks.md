@@ -44,3 +44,6 @@ A rack that is cut off together with most of the voters is the cluster, as far a
 
 Other choices of group send every seed with racks down another path. Seed 171 of `--slow --damage --ambush --aimed` then failed: a group of three copies dropped its fourth keeper 1.9 ms after another keeper's disk was damaged.
 The owner had asked for that before the damage, and a request can't be called back. The judge already allowed for this in a promotion. It now also counts a copy that was found bad only after the last request to drop a keeper had left, and no other.
+
+Seed 1088 of `--steady --actions 1000` failed for the rule's own cost. One link was cut, between a host and the only host of the other rack, and both still answered the log. The judge of steady faults wanted that host's puts to go on, and the judge of racks forbids the only way in which they could.
+Real nodes would take a detour through the third host, which the simulator does not have. So a put may now wait under one cut link, only if that parts its host from every staying member of the other racks.

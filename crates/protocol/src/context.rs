@@ -277,6 +277,9 @@ impl Context {
         self.unrecorded.install(&view);
         let view = view.with_unrecorded(self.unrecorded.openings());
         self.has_other_racks = view.copies > 1 && view.staying_elsewhere(self.me).next().is_some();
+        // The word was of other members, and frames that waited for this view are about to be handled.
+        self.are_other_racks_away = self.are_other_racks_away
+            && view.staying_elsewhere(self.me).all(|node| self.view.is_staying(node));
         self.is_drained =
             !view.is_staying(self.me) && (self.is_drained || !view.can_undrain(self.me));
         std::mem::replace(&mut self.view, view)

@@ -215,7 +215,12 @@ impl Trial {
             for call in worker.calls.values().filter(|call| now > call.began + limit) {
                 let may_wait = match call.goal {
                     Goal::Put { is_body: true, .. } if copies == 1 => true,
-                    Goal::Put { .. } => !view.is_staying(id.node) || fit < copies,
+                    Goal::Put { .. } => {
+                        !view.is_staying(id.node)
+                            || fit < copies
+                            || kind == Kind::CutFromOne
+                                && self.is_cut_from_other_racks(worker.machine)
+                    }
                     Goal::Fetch => !is_replaceable,
                     Goal::MakeTicket(index) | Goal::Cancel(index) => {
                         !is_replaceable || !self.oracle.is_open(index)
@@ -228,6 +233,19 @@ impl Trial {
             }
         }
         Ok(())
+    }
+
+    /// Those still answer the log, so its puts may not stay in its own rack. There are no detours here.
+    fn is_cut_from_other_racks(&self, machine: usize) -> bool {
+        let (cluster, view) = (&self.cluster, &self.cluster.log.view);
+        let rack = |machine: usize| cluster.machines[machine].rack.as_ref();
+        let staying = view.members.keys().filter(|node| view.is_staying(**node));
+        let mut others = (staying.map(|node| cluster.log.machine_of(*node)))
+            .filter(|other| rack(machine).zip(rack(*other)).is_some_and(|(own, its)| own != its))
+            .peekable();
+        cluster.settings.copies > 1
+            && others.peek().is_some()
+            && others.all(|other| cluster.is_cut(machine, other) || cluster.is_cut(other, machine))
     }
 
     /// Values are copied side by side, but views are written in turn. Each owner may need three, and

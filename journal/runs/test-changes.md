@@ -961,3 +961,5 @@ The case `loss` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetch
 ## A death just before a drop
 
 Statement 4 of `oracle/damage.rs` blamed the dropping of a third keeper for the copy of another, which had crashed 49 ms before the request left. It now counts a keeper that died with a good copy before its owner could have had any sign of that. [Bug 6351](../bugs/6351-a-drop-is-blamed-for-a-death.md) has the exact conditions. No seed, limit or load has changed.
+
+A second reader accepted it: the owner hears the same whether that keeper is dead or 49 ms slow, and the keeper counts on both sides of the comparison, so any other shortfall in the same step still shows. No flaw was planted to show that.

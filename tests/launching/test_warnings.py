@@ -10,9 +10,10 @@ import psutil
 import pytest
 
 from launching.test_run import python
-from support import MOORINGS, eventually
+from support import MOORINGS, SETTLE_SECONDS, eventually
 from support.checkpointed_jobs import SteeredJob, saved_day
 from support.faults import paused
+from support.toolchain import PROGRAMS, need
 
 
 @pytest.fixture
@@ -134,6 +135,48 @@ def test_what_takes_a_models_output_is_warned_only_after_it(folder):
         job.publish(1)
         job.end(128 + signal.SIGUSR1)
     assert saved_day(folder) == 1
+
+
+def test_a_filter_may_finish_what_it_has_read(folder, tmp_path):
+    last_work = f"import sys, time; sys.stdin.read(); time.sleep(1); open('{tmp_path}/whole', 'w')"
+    with SteeredJob(folder, f'exec "$@" 3> >(exec "$1" -c "{last_work}")', hosts=1) as job:
+        job.publish(1)
+        job.warn(signal.SIGUSR1)
+        job.end()
+    assert (tmp_path / "whole").exists()
+
+
+ARCHIVER = """
+import os, signal, sys, time, moorings
+signal.signal(signal.SIGUSR1, lambda *_: None)
+worker = moorings.connect()
+open(sys.argv[1] + "/ready", "w")
+while not os.path.exists(sys.argv[1] + "/due"):
+    time.sleep(0.05)
+worker.publish("archived", 1)
+os.remove(sys.argv[1] + "/ready")
+"""
+
+
+def test_a_survivors_end_does_not_cost_the_save_of_a_command_that_succeeded(folder, tmp_path):
+    need("cc")
+    (tmp_path / "archiver.py").write_text(ARCHIVER)
+    (hold := tmp_path / "hold").touch()
+    build = ["cc", "-shared", "-fPIC", PROGRAMS / "held_manifest.c", "-o", tmp_path / "held.so"]
+    subprocess.run(build, check=True)
+    script = f'"$1" {tmp_path}/archiver.py {tmp_path} & exec "$@"'
+    with SteeredJob(folder, script, LD_PRELOAD=f"{tmp_path}/held.so", HOLD=str(hold)) as job:
+        eventually((tmp_path / "ready").exists, 60)
+        job.publish(1)
+        job.warn(signal.SIGUSR1)
+        job.stdin.close()
+        eventually(lambda: any(folder.glob("partial-*/manifest.json")), 60, job.said)
+        (tmp_path / "due").touch()
+        eventually(lambda: not (tmp_path / "ready").exists(), 60)
+        time.sleep(SETTLE_SECONDS)
+        hold.unlink()
+        assert job.wait(120) == 0
+    assert "saved 1 name" in job.said() and "saved 2 names" in job.said(), job.said()
 
 
 def test_an_alarm_that_the_batch_script_set_is_a_warning(folder, tmp_path):

@@ -174,8 +174,9 @@ def await_survivors(
             return True
         return has_failed and checkpoints.state_of_log(arbiter, is_first_try=False) == "in doubt"
 
-    command.await_survivors(seconds, needs_salvage)
-    if command.warn_survivors():
+    if command.await_survivors(seconds, needs_salvage) and command.code == 0:
+        early.let_finish()  # It has the command's last names, and another might come too late.
+    elif command.warn_survivors():
         say(f"some are still running; {checkpoints.PATIENCE_VARIABLE} says how long they may")
 
 

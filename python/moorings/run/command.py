@@ -154,7 +154,12 @@ class Command:
             return self.warn_survivors()
         if not self._running:
             self._running, self._helpless = self._helpless, set()
-            self._due_at = dict.fromkeys(self._running, -math.inf)
+            # A filter has just had the end of its input, and may have work left.
+            now = time.monotonic()
+            self._due_at = {
+                it: now + BENEFIT_SECONDS if processes.reads_a_pipe(it) else now
+                for it in self._running
+            }
         for orphan in self._running & set(self._due_at):
             if self._due_at[orphan] <= time.monotonic():
                 del self._due_at[orphan]
@@ -162,18 +167,25 @@ class Command:
                     os.kill(orphan, number)
         return bool(self._running)
 
-    def await_survivors(self, seconds: float, is_futile: Callable[[], bool]) -> None:
+    def await_survivors(self, seconds: float, is_futile: Callable[[], bool]) -> bool:
+        """Says whether they have all ended.
+
+        A command that has succeeded has published its last, so no survivor's end renews the save.
+        """
         assert self._chore
         deadline, before = time.monotonic() + seconds, None
-        while self.warn_survivors() and not is_futile():
-            if before is None or before - self._running:
+        while self.warn_survivors():
+            if is_futile():
+                return False
+            if before is None or (self.code and before - self._running):
                 self._chore.renew()
             before = set(self._running)
             arrived = self._take_signal(1)
             is_given_up = arrived and is_typed(arrived) and arrived.si_signo in KEYS
             if is_given_up or time.monotonic() > deadline:
-                return
+                return False
             self._chore.tend()
+        return True
 
     def _meet(self, orphan: int, number: int, reach: Reach) -> None:
         if reach.includes(orphan):

@@ -70,8 +70,11 @@ class EarlySaves:
         """The command has ended. A save under way gives up, unless it has the last names."""
         if self._process and self._process.stdin:
             self._process.stdin.close()
-            while self._process.poll() is None:
-                pause(POLL_SECONDS)
+        self.let_finish()
+
+    def let_finish(self) -> None:
+        while self._process and self._process.poll() is None:
+            pause(POLL_SECONDS)
         self.abandon()
 
     def abandon(self) -> None:

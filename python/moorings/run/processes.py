@@ -37,6 +37,14 @@ def ancestry(process: int) -> Iterator[int]:
         process = status(process, "PPid", 10)
 
 
+def reads_a_pipe(process: int) -> bool:
+    """Other than this process's own input."""
+    with contextlib.suppress(OSError):
+        source = os.readlink(f"/proc/{process}/fd/0")
+        return source.startswith("pipe:") and source != os.readlink("/proc/self/fd/0")
+    return False
+
+
 def children() -> set[int]:
     """Without those that other threads have started. The main thread gets the orphans."""
     found = set()

@@ -12,4 +12,4 @@
 
 **Cost.** A sweep may begin 20 ms later.
 
-**Left.** Those 20 s are still over the 15 s in which memory should be back. The questions are as many as before, and only to end a group's tickets together would make them fewer.
+**Left.** Those 20 s are still over the 15 s in which memory should be back. The questions are as many as before, and only to end a group's tickets together would make them fewer. It has no expected failure, since it takes some three million questions to pass 15 s, and that is no scene for the suite.

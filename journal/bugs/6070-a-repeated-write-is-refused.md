@@ -8,6 +8,6 @@
 
 **Fix.** A write that has a `step` is known by that, its layout and its tiles. If nothing had been sent, the repeat's own values go.
 
-**What is left.** A write with no `step` still compares pickles, since nothing else tells a repeat from the next day on a rank with no tile. Dropping that would bring back a wrong answer in place of a refusal. The reference says to give a step.
+**With no step.** Such a write still compares rank 0's values, since nothing else tells a repeat from the next day on a rank with no tile. Since [bug 6283](6283-an-unchanged-object-is-refused-as-a-repeat.md) it compares what a reader would get, and not the pickles.
 
-**Test.** `test_a_write_that_timed_out_is_carried_on_although_its_values_pickle_otherwise`, in `tests/streams/test_nothing_is_dropped.py`.
+**Tests.** `test_a_write_that_timed_out_is_carried_on_although_its_values_pickle_otherwise` and `test_so_is_one_with_no_step_unless_its_values_have_changed`, in `tests/streams/test_nothing_is_dropped.py`.

@@ -14,6 +14,6 @@ The wait only peeks at the writer's news, and takes no turn. If a rank has yet t
 
 **What went wrong.** This caused [bug 6281](6281-a-team-hangs-on-a-stream-that-was-once-full.md) and [bug 6282](6282-a-publish-with-a-short-timeout-never-succeeds.md).
 
-**What is left.** Rank 0 being paused, or a share's backup taking 5 s, looks like a late rank ([bug 6284](6284-a-checkpoint-passes-a-step-that-is-moving.md)). A checkpoint that is not a published name still needs a `flush` first. The model checker runs the new request, and its judge objects if a team's step waits below `keep` + 2.
+**What is left.** Rank 0 being paused, or a share's backup taking 5 s, looked like a late rank ([bug 6284](6284-a-checkpoint-passes-a-step-that-is-moving.md)). A checkpoint that is not a published name still needs a `flush` first. The model checker runs the new request, and its judge objects if a team's step waits below `keep` + 2.
 
 **Tests.** `test_a_save_of_a_full_stream_has_every_step_before_its_checkpoint`, `test_a_handler_that_lands_in_a_write_to_a_full_stream_can_publish`, `test_publish_waits_for_a_late_rank_and_then_goes_on_with_one_warning`, `test_publish_says_once_that_a_step_has_gone_with_its_writer`, in `tests/streams/test_publishing_after_steps.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A value whose only copy is on the hung disk still takes 5 s, since only asking shows that it is not in memory.
+**Left.** A value whose only copy is on the hung disk still takes 5 s, since only asking shows that it is not in memory ([bug 6373](6373-last-copies-on-a-hung-disk.md)).

@@ -12,4 +12,4 @@
 
 **Cost.** As for bug 6165.
 
-**Left.** An `unpublish`, or a `done` with no state, waits for no keeper. One that a silent host confirmed in its last moments can be missing with no doubt. The salvage then has an earlier state of the log, with no confirmed object missing, and it lists the silent nodes.
+**Left.** An `unpublish`, or a `done` with no state, waits for no keeper. One that a silent host confirmed in its last moments can be missing with no doubt ([bug 6372](6372-a-salvage-misses-a-last-removal.md)). The salvage then has an earlier state of the log, with no confirmed object missing, and it lists the silent nodes.

@@ -11,7 +11,7 @@ A stream took any call with the last step, and any second `done`, for a repeat. 
 
 ## The rule
 
-After a call that raised, the program can't know what happened, so the same step carries it on. After a call that returned, the program knows, so the same step is refused unless its bytes are equal. A wrong refusal there costs nothing that was confirmed.
+After a call that raised, the program can't know what happened, so the same step carries it on. After a call that returned, the program knows, so the same step is refused unless its bytes are equal, or in Python [unpickle to the same object](../bugs/6283-an-unchanged-object-is-refused-as-a-repeat.md). A wrong refusal there costs nothing that was confirmed.
 
 "Returned" has to mean that the program got the result. A signal that comes during a wait is usually raised after the append has succeeded. So the Python binding tells the writer when it throws a result away.
 
@@ -23,7 +23,7 @@ These were weighed by reading, and only the last was built.
 | --- | --- |
 | Refuse every second write of a step. | It is the simplest, but a signal can land just after `write` returns, and the repeat was promised to be safe. |
 | Take a checksum of each step. | Every step would pay a second pass over its tiles, while the model waits, for a call that hardly ever comes. |
-| Keep the handle of the last step, and compare on demand. | It costs a step nothing. The value is on its way or the stream's newest, so it takes no more room. |
+| Keep the handle of the last step, and compare on demand. | It costs a step nothing. The value is as a rule on its way or the stream's newest. Since it [may be neither](../bugs/6285-an-open-writer-holds-its-last-step.md), a checksum takes its place after 5 s. |
 
 The suggested rule compared nothing after a call that raised. A team's write still compares its layout and tiles then. Those are stable, and a put of the old tiles may already have started, which must not go out under a new layout.
 

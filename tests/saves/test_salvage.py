@@ -24,6 +24,7 @@ from moorings_check import disk
 from support import (
     MB,
     MOORINGS,
+    WrongAnswer,
     all_processes,
     arbiter_of,
     await_empty,
@@ -34,6 +35,8 @@ from support import (
     sample_save,
 )
 from support.faults import declare_dead, keepers, paused
+from support.network import cut_off, heal, isolated
+from support.open_bugs import must_not_raise
 from support.recoveries import force_recovery, is_frozen
 
 
@@ -183,6 +186,32 @@ def test_a_store_whose_disk_hangs_is_asked_last(start, connect, folder, load, tm
         assert np.array_equal(worker.lookup(f"day/{day}").fetch(), noise(MB, day))
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6373")
+def test_a_hung_disk_costs_no_wait_for_each_of_its_last_copies(start, folder, tmp_path):
+    cluster = start(1, copies=1, memory=64 * MB, restart_arbiter=False)
+    faulty, socket = disk.Disk(tmp_path / "spill"), f"{cluster.directory}/sick.sock"
+    words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={socket}", "--copies=1"]
+    words += [f"--join={cluster.join}", f"--secret-file={cluster.secret_file}", "--memory=8MiB"]
+    threading.Thread(target=faulty.serve, daemon=True).start()
+    words += [f"--spill-directory={faulty.directory}"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=faulty.enter) as sick:
+        try:
+            assert sick.stdout.readline()
+            with moorings.connect(socket) as worker:
+                for day in range(40):
+                    worker.publish(f"day/{day}", worker.put(noise(MB, day)))
+            cluster.arbiter.kill()
+            faulty.delay_s = lambda: math.inf
+            # A wait for each value on that disk would take 160 s.
+            with must_not_raise(subprocess.TimeoutExpired):
+                done = subprocess.run([MOORINGS, "salvage", folder, "--node", socket], timeout=20)
+            assert done.returncode == 3
+        finally:
+            sick.kill()
+            faulty.delay_s = lambda: 0
+
+
 def test_a_damaged_last_copy_is_not_saved(start, connect, folder, tmp_path):
     cluster = start(
         1, copies=1, memory=16 * MB, spill_directory=tmp_path / "spill", restart_arbiter=False
@@ -260,6 +289,25 @@ def test_so_do_names_that_only_silent_hosts_may_have_changed(start, connect, fol
     said = salvage(folder, cluster.nodes[0], 3 if dead == 2 else 0)
     assert ("names are in doubt" in said) == (dead == 2)
     assert load(in_doubt(folder) if dead == 2 else folder).lookup("day") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6372")
+@isolated
+def test_and_a_name_that_only_silent_hosts_know_to_be_removed(start, connect, load, tmp_path):
+    cluster, folder = start(2, expel_after=120, restart_arbiter=False), tmp_path / "salvaged"
+    survivor, other = cluster.nodes
+    (worker := connect(other)).publish("kept", 1)
+    worker.publish("removed", 2)
+    assert connect(survivor).published() == ["kept", "removed"]
+    cut_off([survivor], [other, cluster.arbiter])
+    worker.unpublish("removed", timeout=30)
+    cluster.arbiter.kill()
+    other.kill()
+    done = command("salvage", folder, node=survivor, check=False)
+    heal()  # A new cluster has the same addresses.
+    if done.returncode == 0 and "removed" in load(folder).published():
+        raise WrongAnswer("an ordinary save has a name whose `unpublish` had returned")
+    assert "names are in doubt" in done.stdout + done.stderr
 
 
 def test_beside_its_clusters_earlier_save_it_brings_back_no_removed_name(

@@ -3,10 +3,14 @@
 import asyncio
 import collections
 import contextlib
+import itertools
+import json
 import signal
+import types
 
 import numpy as np
 import pytest
+import xarray
 
 import moorings
 import moorings.aio
@@ -14,9 +18,17 @@ from arrays.test_teams import SECONDS, on_each
 from moorings import Refused, Tile
 from streams.test_streams import drain
 from streams.test_team_writers import close, open_writers, row, steps_in, write_rows
-from support import WrongAnswer, await_empty, await_stats, eventually, noise
+from support import (
+    RECLAIM_SECONDS,
+    WrongAnswer,
+    await_empty,
+    await_stats,
+    command,
+    eventually,
+    noise,
+)
 from support.faults import paused
-from support.open_bugs import begin, demand_empty, must_not_raise
+from support.open_bugs import begin, demand_empty, demand_soon
 from support.toolchain import PROGRAMS
 
 
@@ -42,13 +54,87 @@ def test_another_item_with_the_last_step_is_refused_and_the_writer_goes_on(a, re
     assert [it.fetch() for _, it in drain(a.reader("s", cursor="x"))] == ["temp", "salt"]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6283")
 def test_an_unchanged_object_that_pickles_otherwise_is_a_repeat(a):
     out, gauges = a.writer("s", cursors=["x"]), np.ma.array([1.0, 2.0], mask=[False, True])
     out.append(gauges, step=0)
     repr(gauges)  # That gives it a fill value.
-    with must_not_raise(Refused):
-        assert out.append(gauges, step=0) == 0
+    assert out.append(gauges, step=0) == 0
+
+
+class Unloadable:
+    def __init__(self, text):
+        self.text = text
+
+    def __reduce__(self):
+        return int, (self.text,)
+
+
+class Snapshot:
+    """Its pickle has the latest reading, and a copy's pickle does not have the copy's."""
+
+    latest = 0
+
+    def __getstate__(self):
+        return [Snapshot.latest]
+
+    def __setstate__(self, state):
+        self.reading = state
+
+
+@pytest.fixture(params=["append", "write", "done"])
+def give(request, a):
+    """Makes one call again and again, each time with the object that it is given."""
+    if request.param == "write":
+        team_writer = moorings.Team(a, [a.id]).writer("s", cursors=["x"])
+        return lambda it: team_writer.write({"it": it}, step=0, timeout=SECONDS)
+    out = a.writer("s", cursors=["x"])
+    if request.param == "append":
+        return lambda it: out.append(it, step=0, timeout=SECONDS)
+    out.append(0)
+    item = a.reader("s", cursor="x").read(timeout=SECONDS)
+    return lambda it: item.done(state=it, timeout=SECONDS)
+
+
+def test_a_dataset_is_a_repeat_until_it_is_changed_in_place(a, give):
+    means = xarray.Dataset({"sst": ("x", np.ones(3))}, {"x": [1, 2, 3]})
+    body = {"means": means, "table": means.copy(deep=True).to_dataframe(), "grid": a.put("grid")}
+    for _ in range(3):
+        give(body)
+        repr(means)
+    with pytest.raises(Refused):
+        give(body | {"grid": a.put("grid")})
+    means["sst"][1] = 2
+    with pytest.raises(Refused):
+        give(body)
+    means["sst"][1] = 1
+    give(body)
+    means.attrs["units"] = "K"
+    with pytest.raises(Refused):
+        give(body)
+
+
+def test_records_are_a_repeat_whatever_their_padding(give):
+    give(padded(0, 7, stride=1))
+    give(padded(0, 9, stride=1))
+    with pytest.raises(Refused):
+        give(padded(1, 7, stride=1))
+
+
+@pytest.mark.parametrize(
+    "first, second",
+    [(1, 1.0), (0.0, -0.0), ({1: 1, 2: 2}, {2: 2, 1: 1}), (Unloadable("a"), Unloadable("b"))],
+)
+def test_objects_that_a_reader_could_tell_apart_are_no_repeat(give, first, second):
+    give(first)
+    with pytest.raises(Refused):
+        give(second)
+
+
+def test_nor_are_those_whose_copies_would_pickle_alike(give, monkeypatch):
+    give(snapshot := Snapshot())
+    monkeypatch.setattr(Snapshot, "latest", 1)
+    with pytest.raises(Refused):
+        give(snapshot)
 
 
 def test_two_tasks_that_append_one_step_at_once_add_one_item_and_hear_of_the_other(a):
@@ -153,14 +239,50 @@ def test_other_fields_with_a_teams_last_step_are_refused_and_the_writer_goes_on(
     await_empty(a)
 
 
+def demand_only_the_layout(worker, node):
+    """An open writer has that for its next step."""
+
+    def sites():
+        listed = json.loads(command("ls", "--json", node=node).stdout)
+        return [it["site"] for it in listed["values"]]
+
+    demand_soon(lambda: worker.stats()["values"] == 1, RECLAIM_SECONDS, "a step is still stored")
+    eventually(lambda: sites() == ["the layout of the stream s"], SECONDS)
+
+
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6285")
-def test_an_unpublished_step_is_freed_while_its_teams_writer_is_open(a):
+def test_an_unpublished_step_is_freed_while_its_teams_writer_is_open(cluster, a):
     out = moorings.Team(a, [a.id]).writer("s", cursors=["x"])
     out.write(row(0, 0), step=0)
     out.flush(timeout=SECONDS)
     a.unpublish("s")
+    demand_only_the_layout(a, cluster.nodes[0])
+    del out
     demand_empty(a)
+
+
+def padded(value, padding, stride=2):
+    """An array of 20 records, whose padding has these bytes."""
+    dtype = np.dtype([("flag", "u1"), ("depth", "f8")], align=True)
+    records = np.full(20 * stride * dtype.itemsize, padding, "u1").view(dtype)[::stride]
+    records["flag"], records["depth"] = 1, value
+    return records
+
+
+@pytest.mark.slow
+def test_a_step_that_its_writer_no_longer_holds_is_still_told_from_another(cluster, a):
+    def fields(sst, depth, padding):
+        return row(0, sst, 30_000) | {"floats": Tile(padded(depth, padding), 0, 20)}
+
+    out = moorings.Team(a, [a.id]).writer("s", cursors=["x"])
+    out.write(fields(0, 0, 7), step=0)
+    out.flush(timeout=SECONDS)
+    a.unpublish("s")
+    demand_only_the_layout(a, cluster.nodes[0])
+    out.write(fields(0, 0, 9), step=0, timeout=SECONDS)
+    for other in fields(1, 0, 7), fields(0, 1, 7):
+        with pytest.raises(Refused, match="other fields as step 0"):
+            out.write(other, step=0, timeout=SECONDS)
 
 
 def test_a_write_that_timed_out_is_carried_on_although_its_values_pickle_otherwise(teams, a):
@@ -176,6 +298,23 @@ def test_a_write_that_timed_out_is_carried_on_although_its_values_pickle_otherwi
         writer.write(row(rank, 2) | {"gauges": gauges}, step=2, timeout=SECONDS)
     close(writers)
     assert steps_in(a.reader("ocean", cursor="out")) == [0, 1, 2]
+
+
+def test_so_is_one_with_no_step_unless_its_values_have_changed(teams, a):
+    writers, gauges = open_writers(teams), np.ma.array([1.0, 2.0], mask=[False, True])
+    for _ in range(2):
+        writers[0].write({}, timeout=SECONDS)
+    with pytest.raises(moorings.Timeout):
+        writers[0].write({"gauges": gauges}, timeout=0)
+    repr(gauges)  # That gives it a fill value.
+    with pytest.raises(Refused, match="unfinished"):
+        writers[0].write({"gauges": gauges + 1}, timeout=SECONDS)
+    for _, writer in itertools.product(range(2), writers[1:]):
+        writer.write({}, timeout=SECONDS)
+    for writer in writers:
+        writer.write({"gauges": gauges}, timeout=SECONDS)
+    close(writers)
+    assert drain(a.reader("ocean", cursor="out"))[2]["gauges"].tolist() == [1, None]
 
 
 def test_c_refuses_the_same_and_its_threads_add_to_one_step(tools, cluster, a, tmp_path):
@@ -210,6 +349,21 @@ def test_a_key_that_no_reader_would_get_is_refused(teams, of_rank_0, of_rank_3, 
 
     for error in on_each(range(4), write):
         assert isinstance(error, Refused) and cause in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6371")
+def test_so_is_another_ranks_tile_inside_an_object(teams):
+    writers = open_writers(teams)
+
+    def write(rank):
+        ice = types.SimpleNamespace(thickness=ICE if rank == 3 else None)
+        writers[rank].write(row(rank, 0) | {"ice": ice}, timeout=SECONDS)
+        writers[rank].flush(timeout=SECONDS)
+
+    errors = on_each(range(4), write)
+    if errors == [None] * 4:
+        raise WrongAnswer("rank 3's tile was dropped in silence")
+    assert all(isinstance(it, Refused) and "Tile inside" in str(it) for it in errors)
 
 
 def test_rank_0s_empty_list_stands_for_the_other_ranks_values(teams, a):

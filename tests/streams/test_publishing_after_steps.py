@@ -2,6 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
+import os
+import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -78,20 +83,73 @@ def test_publish_waits_for_a_late_rank_and_then_goes_on_with_one_warning(teams, 
     assert capfd.readouterr().err.count('publishing ahead of a step of "ocean"') == 1
 
 
-SLOW_SHARE = pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6284")
-
-
-@pytest.mark.parametrize("size", [1, pytest.param(2, marks=SLOW_SHARE)])
-def test_publish_waits_on_for_a_step_that_has_yet_to_reach_its_backup(start, connect, capfd, size):
-    nodes = start(2).nodes
+@pytest.mark.parametrize(
+    "size, slow, publisher, steps", [(1, 0, 0, 1), (2, 0, 0, 1), (2, 1, 0, 2), (3, 2, 1, 1)]
+)
+def test_publish_waits_on_for_a_step_that_has_yet_to_reach_its_backup(
+    start, connect, capfd, size, slow, publisher, steps
+):
+    nodes = start(2, expel_after=120).nodes
     workers = [connect(nodes[0]) for _ in range(size)]
     writers = open_writers([moorings.Team(it, [it.id for it in workers]) for it in workers])
     with paused(nodes[1].pid):
-        write_rows(writers, 0)
-        with pytest.raises(moorings.Error):
-            workers[0].publish("checkpoint", 0, timeout=7)
-    if "publishing ahead" in capfd.readouterr().err:
-        raise WrongAnswer("it gave up on a step that every rank had written")
+        for step, rank in itertools.product(range(steps), range(size)):
+            writers[rank].write(row(0, step) if rank == slow else {}, step=step, timeout=SECONDS)
+        with pytest.raises(moorings.Timeout, match="steps to be confirmed"):
+            workers[publisher].publish("checkpoint", 0, timeout=7)
+    workers[publisher].publish("checkpoint", 0, timeout=SECONDS)
+    assert workers[0].stats()["streams"]["ocean"]["items"] == steps
+    assert "publishing ahead" not in capfd.readouterr().err
+
+
+def test_publish_waits_on_for_a_rank_0_that_has_written_and_is_paused(cluster, a, capfd):
+    source = """if True:
+        import os, signal, sys, moorings
+        team = moorings.Team.join(moorings.connect(sys.argv[1]), "model", 0, 2)
+        with team.writer("ocean", cursors=["out"]) as out:
+            out.write({}, step=0)
+            os.kill(os.getpid(), signal.SIGSTOP)
+    """
+    with subprocess.Popen([sys.executable, "-c", source, cluster.nodes[1].address]) as rank_0:
+        try:
+            team = moorings.Team.join(a, "model", 1, 2, timeout=SECONDS)
+            out = team.writer("ocean", cursors=["out"], timeout=SECONDS)
+            os.waitpid(rank_0.pid, os.WUNTRACED)
+            out.write({}, step=0, timeout=SECONDS)
+            with pytest.raises(moorings.Timeout, match="steps to be confirmed"):
+                a.publish("checkpoint", 0, timeout=7)
+            rank_0.send_signal(signal.SIGCONT)
+            a.publish("checkpoint", 0, timeout=SECONDS)
+            assert a.stats()["streams"]["ocean"]["items"] == 1
+        finally:
+            rank_0.kill()
+    assert "publishing ahead" not in capfd.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6374")
+def test_publish_waits_on_for_a_rank_that_has_written_on_a_silent_host(start, connect, capfd):
+    nodes = start(3, expel_after=120).nodes
+    workers = [connect(node) for node in nodes[:2]]
+    writers = open_writers([moorings.Team(it, [it.id for it in workers]) for it in workers])
+    with paused(nodes[1].pid):
+        for writer in writers:
+            writer.write({}, step=0, timeout=SECONDS)
+        for _ in range(60):
+            with contextlib.suppress(moorings.Timeout, moorings.Unavailable):
+                workers[0].publish("checkpoint", 0, timeout=1)
+            if "publishing ahead" in capfd.readouterr().err:
+                raise WrongAnswer("it gave up on a step that every rank had written")
+
+
+def test_rank_0_goes_on_without_a_late_rank_and_the_step_is_still_added(teams, a, capfd):
+    writers = open_writers(teams)
+    write_rows(writers[:3], 0)
+    teams[0].worker.publish("checkpoint", 0, timeout=SECONDS)
+    assert 'publishing ahead of a step of "ocean"' in capfd.readouterr().err
+    writers[3].write(row(3, 0), step=0, timeout=SECONDS)
+    write_rows(writers, 1)
+    close(writers)
+    assert steps_in(a.reader("ocean", cursor="out")) == [0, 1]
 
 
 @pytest.mark.parametrize("victim", [0, 3])

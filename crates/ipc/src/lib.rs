@@ -314,6 +314,8 @@ pub enum Call {
     },
     /// Gives `Stream`. A name that [`check_published_name`] refuses is garbage.
     Stream(Box<moorings_types::streams::Call>),
+    /// Gives `IsHeldBack`: whether a message from this worker to the caller is here, and waits for a put.
+    IsHeldBack(WorkerId),
 }
 
 /// A name that [`check_published_name`] refuses is garbage.
@@ -404,6 +406,7 @@ pub enum Outcome {
     Meanings(Vec<(String, meaning::Meaning)>),
     Marks(Vec<(String, u64)>),
     Stream(Box<moorings_types::streams::Reply>),
+    IsHeldBack(bool),
 }
 
 /// The worker that had a name when the table was read.

@@ -1,6 +1,6 @@
 //! A team's writer, and the body of one of its steps, for `moorings/_collectives/_steps.py`.
 
-use std::sync::Arc;
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use moorings_arrays::{self as arrays, ReceivedStep, Step, StepTile, Whole};
 use moorings_client::{self as client, Order, Wait};
@@ -15,6 +15,7 @@ use crate::{
     hand_over::with_own_in_task,
     handle::Handle,
     hooks::hooks,
+    repeats::{LastBytes, is_respelt},
     streams::{How, run},
     teams::{Request, collective},
 };
@@ -25,6 +26,8 @@ pub struct TeamWriter {
     pub writer: Arc<arrays::TeamWriter>,
     #[pyo3(get)]
     pub last_step: Option<i64>,
+    /// Rank 0's. With no step, they are kept only while their `write` is unfinished.
+    pub last_values: LastBytes,
 }
 
 /// Its field's name, its elements, whether they are in Fortran order, their dtype's code and size and significant bits, its offset, the field's shape, and the fill value.
@@ -53,10 +56,21 @@ impl TeamWriter {
                 let order = if is_fortran { Order::Fortran } else { Order::C };
                 Ok(StepTile { whole, offset: offset.into(), elements, significant, order })
             };
+        let given_now = Rc::new(Cell::new(None));
         let parse = |given: &Bound<'py, PyAny>| {
             let (tiles, [plain_keys, empty_keys], values, step, site): Fields = given.extract()?;
-            let (bytes, handles) =
+            let (mut bytes, handles) =
                 values.map(|it| body::encode(&it)).transpose()?.unwrap_or_default();
+            match self.last_values.of_step(step) {
+                Some(earlier) if is_respelt(given.py(), &earlier, &bytes, &handles)? => {
+                    bytes = earlier.to_vec();
+                }
+                None if step.is_none() && !bytes.is_empty() => {
+                    self.last_values.set(None, bytes.clone().into());
+                }
+                _ => {}
+            }
+            given_now.set(step.map(|_| (step, bytes.clone())));
             let tiles = tiles.into_iter().map(tile).collect::<PyResult<_>>()?;
             Ok((
                 Step { tiles, plain_keys, empty_keys, plain: (bytes, Vec::new()), step, site },
@@ -73,7 +87,12 @@ impl TeamWriter {
             });
             writer.write(own, wait)
         };
-        collective(&self.worker, request, parse, write, drop)
+        let (last, given) = (self.last_values.clone(), given_now.clone());
+        let note_returned = move |()| match given.take() {
+            Some((step, bytes)) => last.set(step, bytes.into()),
+            None => last.clear(),
+        };
+        collective(&self.worker, request, parse, write, note_returned)
     }
 
     fn flush(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
@@ -88,18 +107,17 @@ impl TeamWriter {
     }
 
     fn close(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
-        run(
-            py,
-            &self.worker,
-            how,
-            self.writer.clone(),
-            |it, wait| it.close(wait),
-            |()| None::<bool>,
-        )
+        let last = self.last_values.clone();
+        let finish = move |()| {
+            last.clear();
+            None::<bool>
+        };
+        run(py, &self.worker, how, self.writer.clone(), |it, wait| it.close(wait), finish)
     }
 
     fn abort(&self) {
         self.writer.abort();
+        self.last_values.clear();
     }
 }
 

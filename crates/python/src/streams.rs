@@ -20,6 +20,7 @@ use crate::{
     call::Call,
     errors::{blocking, raise},
     hand_over::with_own_in_task,
+    repeats::{LastBytes, is_respelt},
     steps::step_body,
     worker::Worker,
 };
@@ -73,7 +74,9 @@ pub fn open_writer(
     let terms = Terms { keep, when_full, cursors, end, resume, is_team: false };
     let (py, worker) = (worker.py(), &worker.get().worker);
     let open = move |worker: &_, wait: Wait| streams::Writer::open(worker, &name, &terms, wait);
-    run(py, worker, how, worker.clone(), open, |writer| StreamWriter(Arc::new(writer)))
+    run(py, worker, how, worker.clone(), open, |writer| {
+        StreamWriter(Arc::new(writer), LastBytes::default())
+    })
 }
 
 #[pyfunction]
@@ -104,7 +107,7 @@ pub fn remove_cursor(
 }
 
 #[pyclass(frozen, module = "moorings._native")]
-pub struct StreamWriter(Arc<streams::Writer>);
+pub struct StreamWriter(Arc<streams::Writer>, LastBytes);
 
 #[pymethods]
 impl StreamWriter {
@@ -115,14 +118,20 @@ impl StreamWriter {
 
     fn append(&self, obj: &Bound<PyAny>, step: Option<i64>, how: How) -> PyResult<Py<PyAny>> {
         let ((bytes, handles), writer) = (body::encode(obj)?, self.0.clone());
+        let bytes = match self.1.of_step(step) {
+            Some(earlier) if is_respelt(obj.py(), &earlier, &bytes, &handles)? => earlier,
+            _ => Arc::new(bytes),
+        };
+        let (last, given) = (self.1.clone(), step.map(|_| bytes.clone()));
         let append = move |handles: &Vec<_>, wait: Wait| {
             let number = with_own_in_task(writer.worker(), handles, wait, |handles| {
                 writer.append(&bytes, handles, step, wait)
             })?;
             Ok((number, IfRaised(step.map(|step| move || writer.note_raised(step)))))
         };
-        run(obj.py(), self.0.worker(), how, unbind(handles), append, |(number, if_raised)| {
+        run(obj.py(), self.0.worker(), how, unbind(handles), append, move |(number, if_raised)| {
             if_raised.forget();
+            given.filter(|_| number.is_some()).into_iter().for_each(|it| last.set(step, it));
             number
         })
     }
@@ -132,11 +141,17 @@ impl StreamWriter {
     }
 
     fn close(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
-        run(py, self.0.worker(), how, self.0.clone(), |it, wait| it.close(wait), |()| None::<bool>)
+        let last = self.1.clone();
+        let finish = move |()| {
+            last.clear();
+            None::<bool>
+        };
+        run(py, self.0.worker(), how, self.0.clone(), |it, wait| it.close(wait), finish)
     }
 
     fn abort(&self) {
         self.0.abort();
+        self.1.clear();
     }
 }
 
@@ -238,7 +253,15 @@ impl StreamItem {
 
     /// `state` is in a tuple, since `None` can be stored too.
     fn done(&self, py: Python, state: Option<(Bound<PyAny>,)>, how: How) -> PyResult<Py<PyAny>> {
-        let (bytes, handles) = state.map(|(it,)| body::encode(&it)).transpose()?.unzip();
+        let mut state = state.map(|(it,)| body::encode(&it)).transpose()?;
+        if let Some((bytes, handles)) = &mut state
+            && let Some(earlier) = self.item.readers_state().map_err(raise)?
+            && !self.item.is_open()
+            && is_respelt(py, earlier.payload(), bytes, handles)?
+        {
+            *bytes = earlier.payload().into();
+        }
+        let (bytes, handles) = state.unzip();
         self.unseen.see();
         let item = self.item.clone();
         let done = move |handles: &Vec<_>, wait: Wait| {

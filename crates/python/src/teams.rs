@@ -68,7 +68,7 @@ fn cause_of(py: Python, error: &PyErr) -> client::Error {
 }
 
 /// Pickling runs Python code, in which a signal's handler may raise anything.
-fn is_from_a_handler(py: Python, error: &PyErr) -> PyResult<bool> {
+pub fn is_from_a_handler(py: Python, error: &PyErr) -> PyResult<bool> {
     let error = error.clone_ref(py).into_value(py);
     py.import(&hooks().signals)?.call_method1("is_from_a_handler", (error,))?.extract()
 }
@@ -221,7 +221,12 @@ impl Team {
             Ok((name, Terms { keep, when_full, cursors, end, resume, ..Terms::default() }))
         };
         let (team, worker) = (self.team.clone(), self.worker.clone());
-        let convert = |(writer, last_step)| TeamWriter { worker, writer, last_step };
+        let convert = |(writer, last_step)| TeamWriter {
+            worker,
+            writer,
+            last_step,
+            last_values: Default::default(),
+        };
         collective(&self.worker, request, parse, move |own, wait| team.writer(own, wait), convert)
     }
 

@@ -145,6 +145,11 @@ impl Item {
         Ok(())
     }
 
+    /// As [`Reader::state`](crate::Reader::state).
+    pub fn readers_state(&self) -> Result<Option<Arc<Contents>>> {
+        Ok(self.worker().lock(&self.0.reader.state)?.clone())
+    }
+
     /// For a binding whose call raises although a `done` with a state has succeeded.
     pub fn note_raised(&self) {
         _ = self.worker().lock(&self.0.progress.state).map(|mut it| *it = State::Sent);

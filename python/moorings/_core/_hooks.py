@@ -8,6 +8,7 @@ register_hooks(
         "elements": "moorings._core._elements",  # `==`, `bool` and the like of a handle.
         "fused": "moorings._fused",  # The future of a put, in a message.
         "global_array": "moorings._global_array",  # One array made of many values.
+        "likeness": "moorings._core._likeness",  # Whether two pickles mean the same.
         "pickling": "moorings._pickling",  # Bodies and values that need pickle.
         "queues": "moorings._pools._queues",  # What a queue has yet to pickle.
         "signals": "moorings._core._signals",  # Whether a signal's handler raised an error.

@@ -13,13 +13,14 @@ use std::{
 };
 
 use moorings_client::{
-    ErrorKind, Handle, Message, Result, Select, To, Value, Wait,
+    ErrorKind, Handle, Message, Result, Select, To, Value, Wait, WorkerId,
     layers::{Ending, Heading, Ranks, nonsense, refused, sleep},
 };
 use moorings_streams::{MOST_STEPS_AHEAD, Terms, Writer};
+use rustc_hash::FxHashSet;
 
 use super::{
-    News, Share,
+    News, Share, Word,
     layout::{Digest, RankLayout, StepBody, combine, digest_of},
 };
 use crate::{
@@ -52,6 +53,9 @@ struct Layouts {
     /// Every item has this value, until a rank's tiles change.
     combined: Option<(Digest, Handle)>,
 }
+
+/// Who has asked whether some rank is late, and about how many steps.
+type Questions = FxHashSet<(WorkerId, u64)>;
 
 impl Gatherer {
     pub fn start(self) -> Result<()> {
@@ -87,7 +91,7 @@ impl Gatherer {
         self.tell_all(News::Opened { last_step: writer.last_step(), excess: writer.excess() });
         let of_ranks = ids.iter().map(|_| RankLayout::default()).collect();
         let mut layouts = Layouts { of_ranks, combined: None };
-        let mut confirmed = 0;
+        let (mut confirmed, mut answered) = (0, Questions::default());
         loop {
             // No rank sends a share while the stream has all the steps that it takes. Closing needs no room.
             while writer.excess() >= MOST_STEPS_AHEAD && !self.is_closing.load(Relaxed) {
@@ -97,7 +101,8 @@ impl Gatherer {
                 // A rank that waits to write is to find out that it disagrees.
                 self.tell_all(News::Progress { confirmed, excess: 0 });
             }
-            let heard = (0..ids.len()).map(|rank| self.hear(rank, (&writer, confirmed), wait));
+            let heard = (0..ids.len())
+                .map(|rank| self.hear(rank, (&writer, confirmed), &mut answered, wait));
             let heard = heard.collect::<Result<Vec<_>>>()?;
             let put = |layout: &[u8]| self.put_layout(layout, wait);
             let Some((step, payload, handles)) = assemble(&heard, &mut layouts, put)? else {
@@ -106,6 +111,7 @@ impl Gatherer {
             self.append(&writer, &payload, &handles, step, wait)?;
             drop(heard);
             confirmed += 1;
+            answered.retain(|(_, steps)| *steps > confirmed);
             self.tell_all(News::Progress { confirmed, excess: writer.excess() });
         }
     }
@@ -137,21 +143,40 @@ impl Gatherer {
         &self,
         rank: usize,
         (writer, confirmed): (&Writer, u64),
+        answered: &mut Questions,
         wait: Wait,
     ) -> Result<Message> {
         let Ranks { worker, ids, tag, .. } = &*self.shares;
         let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(tag) };
         let recv = || {
-            // One rank may need both places before another writes at all.
-            while (1..MOST_STEPS_AHEAD).contains(&writer.excess()) {
-                match worker.recv_selected(select, wait.cut_to(LOOK_AGAIN_AFTER)) {
-                    Err(error) if error.kind == ErrorKind::Timeout => {
-                        self.await_room(writer, confirmed, wait)?
+            let (mut questions, mut has_spoken) = (Questions::default(), false);
+            loop {
+                let patience = if has_spoken { wait } else { wait.cut_to(LOOK_AGAIN_AFTER) };
+                has_spoken = false;
+                match worker.recv_selected(select, patience) {
+                    Err(error) if error.kind == ErrorKind::Timeout => {}
+                    // It came behind the steps that it asks about, so those are confirmed.
+                    Ok(it) if matches!(postcard::from_bytes(&it.body), Ok(Word::IsAnyLate(_))) => {
+                        continue;
                     }
                     heard => return heard,
                 }
+                // A long word may take a while to read.
+                self.shares.peek(|sender, _| has_spoken |= sender == ids[rank]);
+                if has_spoken {
+                    continue;
+                }
+                // Only after one more wait, since the node may have let a share go just before it was asked.
+                for (asker, steps) in questions {
+                    self.calls.ranks.tell_at_once(asker, &LAST.seal(News::Late(steps)));
+                    answered.insert((asker, steps));
+                }
+                // One rank may need both places before another writes at all.
+                if (1..MOST_STEPS_AHEAD).contains(&writer.excess()) {
+                    self.await_room(writer, confirmed, wait)?;
+                }
+                questions = self.find_questions(rank, (confirmed, answered), wait)?;
             }
-            worker.recv_selected(select, wait)
         };
         let message = self.insist(wait, recv).map_err(|error| {
             if error.kind == ErrorKind::PeerGone { self.calls.ranks.has_gone(rank) } else { error }
@@ -163,6 +188,26 @@ impl Gatherer {
             self.insist(wait, || worker.admit(&[handle], wait)).map_err(|it| of_gift(rank, it))?;
         }
         Ok(message)
+    }
+
+    /// Those that can be answered, since this rank has sent nothing that is still being saved.
+    fn find_questions(
+        &self,
+        rank: usize,
+        (confirmed, answered): (u64, &Questions),
+        wait: Wait,
+    ) -> Result<Questions> {
+        let (Ranks { worker, ids, .. }, mut found) = (&*self.shares, Questions::default());
+        self.shares.peek(|asker, word| {
+            if let Ok(Word::IsAnyLate(steps)) = postcard::from_bytes(word) {
+                found.insert((asker, steps));
+            }
+        });
+        found.retain(|it| it.1 > confirmed && !answered.contains(it));
+        if !found.is_empty() && worker.is_mail_held_back(ids[rank], wait)? {
+            found.clear();
+        }
+        Ok(found)
     }
 
     /// An append that is interrupted goes on, and a flush then says what it waits for without taking it back.
@@ -200,7 +245,7 @@ impl Gatherer {
     }
 
     /// Repeats a call that has done nothing for now. The ranks that wait for it are told why.
-    fn insist<T>(&self, wait: Wait, call: impl Fn() -> Result<T>) -> Result<T> {
+    fn insist<T>(&self, wait: Wait, mut call: impl FnMut() -> Result<T>) -> Result<T> {
         loop {
             match call() {
                 Err(error) if may_pass(&error) && error.kind != ErrorKind::Interrupted => {
@@ -238,7 +283,11 @@ fn assemble<'a>(
     put: impl FnOnce(&[u8]) -> Result<Handle>,
 ) -> Result<Option<Item<'a>>> {
     let garbled = |_| nonsense("another rank's step");
-    let shares = heard.iter().map(|it| postcard::from_bytes(&it.body).map_err(garbled));
+    let shares = heard.iter().map(|it| match postcard::from_bytes(&it.body).map_err(garbled)? {
+        Word::Share(share) => Ok(Some(share)),
+        Word::Closing => Ok(None),
+        Word::IsAnyLate(_) => unreachable!("`hear` passes over it"),
+    });
     let shares = shares.collect::<Result<Vec<Option<Share>>>>()?;
     let step_of = |rank: usize| shares[rank].as_ref().map(|it| it.step);
     if let Some(rank) = (0..shares.len()).find(|&rank| step_of(rank) != step_of(0)) {

@@ -34,7 +34,12 @@ use moorings_streams::{Fingerprint, MOST_STEPS_AHEAD, Terms};
 pub use received::{KnownLayouts, ReceivedStep, StepParts};
 use serde::{Deserialize, Serialize};
 
-use self::{gatherer::Gatherer, last_step::LastStep, layout::RankLayout, tally::Tally};
+use self::{
+    gatherer::Gatherer,
+    last_step::{LastStep, Slot},
+    layout::RankLayout,
+    tally::Tally,
+};
 use crate::{
     Dims, Ready, Source,
     calls::{Given, Kept, Series},
@@ -80,7 +85,16 @@ struct Outgoing<'a> {
     site: String,
 }
 
-/// A rank's word to the gatherer, or else `None` as it closes.
+/// A rank's word to the gatherer.
+#[derive(Serialize, Deserialize)]
+enum Word<'a> {
+    #[serde(borrow)]
+    Share(Share<'a>),
+    Closing,
+    /// From a `publish` that has waited long for so many steps. It is answered once some rank has yet to write one.
+    IsAnyLate(u64),
+}
+
 #[derive(Serialize, Deserialize)]
 struct Share<'a> {
     step: Option<i64>,
@@ -106,6 +120,8 @@ enum News {
         excess: u32,
     },
     HeldUp(Error),
+    /// Only for a rank that has asked about so many steps.
+    Late(u64),
     Closed,
     Ended(Ending),
 }
@@ -121,8 +137,7 @@ pub struct TeamWriter {
     is_closing: Arc<AtomicBool>,
     /// The thread whose blocking call has the state.
     caller: Mutex<Option<ThreadId>>,
-    /// Apart from the state, so that an abort can let go of it.
-    last: Mutex<Option<LastStep>>,
+    last: Slot,
 }
 
 /// One call's hold on the state.
@@ -287,7 +302,7 @@ impl TeamWriter {
     }
 
     fn replace_last(&self, last: Option<LastStep>) -> Option<LastStep> {
-        std::mem::replace(&mut *self.shares.worker.lock(&self.last).ok()?, last)
+        self.last.replace(&self.shares.worker, last)
     }
 
     fn send(
@@ -317,7 +332,7 @@ impl TeamWriter {
             if self.shares.rank == 0 { (&own.plain.0, &own.plain.1) } else { (&[], &[]) };
         let share = Share { step: own.step, new_layout, has_value: nbytes > 0, plain };
         let pledge = writing.put.iter().map(|(pledge, _)| pledge);
-        self.tell(Some(share), &Vec::from_iter(pledge.chain(inner)), line.wait)?;
+        self.tell(Word::Share(share), &Vec::from_iter(pledge.chain(inner)), line.wait)?;
         let put = writing.put.take().map(|(_, put)| put);
         writing.is_sent = true;
         self.replace_last(own.step.map(|_| LastStep::new(own, put)));
@@ -334,7 +349,7 @@ impl TeamWriter {
         let mut state = self.state()?;
         if !self.is_closing.load(Relaxed) {
             self.hear(&mut state, |_| true, wait)?;
-            self.tell(None, &[], wait)?;
+            self.tell(Word::Closing, &[], wait)?;
             self.is_closing.store(true, Relaxed);
         }
         self.hear(&mut state, |it| it.end.is_some(), wait)
@@ -384,9 +399,9 @@ impl TeamWriter {
     }
 
     /// That rank 0 has gone is no error here. Listening to it finds that out.
-    fn tell(&self, share: Option<Share>, handles: &[&Handle], wait: Wait) -> Result<()> {
+    fn tell(&self, word: Word, handles: &[&Handle], wait: Wait) -> Result<()> {
         let Ranks { worker, ids, tag, .. } = &*self.shares;
-        let body = postcard::to_stdvec(&share).expect("it is plain data");
+        let body = postcard::to_stdvec(&word).expect("it is plain data");
         match worker.send_tagged(To::Id(ids[0]), Some(tag), &body, handles, wait) {
             Err(error) if error.kind != ErrorKind::PeerGone => Err(error),
             _ => Ok(()),
@@ -438,8 +453,11 @@ impl TeamWriter {
                 }
                 Err(error) => return Err(error),
             };
+            if let News::Late(steps) = news {
+                self.tally.late.fetch_max(steps, Relaxed);
+                continue;
+            }
             is_unavailable = matches!(&news, News::HeldUp(it) if it.kind == ErrorKind::Unavailable);
-            self.tally.is_held_up.store(matches!(news, News::HeldUp(_)), Relaxed);
             state.held_up_by = None;
             match news {
                 News::Opened { last_step, excess } => {
@@ -451,6 +469,7 @@ impl TeamWriter {
                     state.excess = excess;
                 }
                 News::HeldUp(error) => state.held_up_by = Some(error),
+                News::Late(_) => unreachable!("it has been noted"),
                 News::Closed => {
                     state.end = Some(Ok(()));
                     ranks.note_closed();

@@ -1,13 +1,13 @@
 //! How many of a rank's steps are confirmed, for a `publish` that must not get ahead of them.
 //!
 //! Invariant: that wait takes neither the writer's state nor its news. So it can be made by any thread, or by a signal's
-//! handler in the middle of a `write`.
+//! handler in the middle of a `write`. Silence never ends it, since a step that is on its way is silent too.
 
 use std::{
     io::{Write, stderr},
     sync::{
         Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -17,7 +17,7 @@ use moorings_client::{
     layers::{POLL_INTERVAL, WritesSteps, sleep},
 };
 
-use super::{News, TeamWriter};
+use super::{News, TeamWriter, Word};
 use crate::round::may_pass;
 
 /// Another rank may be waiting for the name before it writes.
@@ -27,8 +27,10 @@ const PATIENCE_FOR_OTHER_RANKS: Duration = Duration::from_secs(5);
 pub(super) struct Tally {
     pub sent: AtomicU64,
     pub confirmed: AtomicU64,
-    /// Rank 0 has every share of the next step, and is waiting for the cluster.
-    pub is_held_up: AtomicBool,
+    /// Rank 0 has been asked about the steps up to here.
+    asked: AtomicU64,
+    /// It has answered that some rank has yet to write one of those up to here.
+    pub late: AtomicU64,
     /// The program has been told that the steps up to here may be lost.
     excused: AtomicU64,
     /// How many steps a `publish` last waited for, and when the first of its tries began.
@@ -55,12 +57,10 @@ impl WritesSteps for TeamWriter {
         while !ranks.has_ended() && tally.excused.load(Relaxed) < sent {
             ranks.worker.check()?;
             let (mut confirmed, mut end) = (tally.confirmed.load(Relaxed), None);
-            let mut is_held_up = tally.is_held_up.load(Relaxed);
-            let has_rank_0_gone = ranks.peek_at_rank_0(|word| match postcard::from_bytes(word) {
-                Ok(News::Progress { confirmed: count, .. }) => {
-                    (confirmed, is_held_up) = (count, false)
-                }
-                Ok(News::HeldUp(_)) => is_held_up = true,
+            let mut late = tally.late.load(Relaxed);
+            let has_rank_0_gone = ranks.peek(|_, word| match postcard::from_bytes(word) {
+                Ok(News::Progress { confirmed: count, .. }) => confirmed = count,
+                Ok(News::Late(steps)) => late = late.max(steps),
                 Ok(News::Ended(ending)) => end = Some(ending.why),
                 _ => {}
             });
@@ -76,10 +76,7 @@ impl WritesSteps for TeamWriter {
                     if may_pass(&why) { ErrorKind::NotSaved } else { why.kind },
                     message,
                 ));
-            } else if !is_held_up
-                && ranks.ids.len() > 1
-                && awake_time() >= began + PATIENCE_FOR_OTHER_RANKS
-            {
+            } else if late >= sent {
                 tally.excused.fetch_max(sent, Relaxed);
                 _ = writeln!(
                     stderr(),
@@ -87,6 +84,12 @@ impl WritesSteps for TeamWriter {
                      stops now, that step is lost. To wait for it, call the writer's `flush` first."
                 );
             } else {
+                if awake_time() >= began + PATIENCE_FOR_OTHER_RANKS
+                    && tally.asked.fetch_max(sent, Relaxed) < sent
+                {
+                    let word = postcard::to_stdvec(&Word::IsAnyLate(sent));
+                    self.shares.tell_at_once(ranks.ids[0], &word.expect("it is plain data"));
+                }
                 sleep(timer.next_sleep("this worker's steps to be confirmed")?.min(POLL_INTERVAL))?;
             }
         }

@@ -137,6 +137,7 @@ impl Session {
             | Outcome::Nodes(_)
             | Outcome::Meanings(_)
             | Outcome::Stream(_)
+            | Outcome::IsHeldBack(_)
             | Outcome::Marks(_) => {}
             Outcome::WasPublished(_) | Outcome::Published(_) | Outcome::Names(_) => {}
             Outcome::Handle(handle) => self.drop_all(&[handle]),

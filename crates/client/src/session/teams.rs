@@ -170,12 +170,13 @@ impl Teams {
 
 impl Session {
     pub fn send_news(&self, to: impl Iterator<Item = WorkerId>, news: &Leaving) {
+        let to = to.filter(|to| *to != self.welcome.worker);
         self.send_at_once(to, &NEWS, &postcard::to_stdvec(news).expect("it is plain data"));
     }
 
     /// It passes any throttle, so it must be short. No flush asks after it, since its receivers may have left.
     pub fn send_at_once(&self, to: impl Iterator<Item = WorkerId>, tag: &Tag, news: &[u8]) {
-        for to in to.filter(|to| *to != self.welcome.worker) {
+        for to in to {
             let mut notices = self.notices();
             // If this worker has ended, its going is the news.
             _ = self.request(|outbox| {

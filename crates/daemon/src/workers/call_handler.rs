@@ -76,6 +76,11 @@ impl CallHandler<'_> {
                 self.answer(key, Ok(Outcome::Nodes(keepers)));
                 return Ok(());
             }
+            Call::IsHeldBack(sender) => {
+                let is_so = node.holds_back_mail(worker, sender);
+                self.answer(key, Ok(Outcome::IsHeldBack(is_so)));
+                return Ok(());
+            }
             Call::Flush(receivers) => {
                 node.flush_mail(worker, id, &receivers)?;
                 Waiting::Peers(None)

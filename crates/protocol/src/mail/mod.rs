@@ -414,6 +414,10 @@ impl Mail {
         self.open_ready(cx, pair);
     }
 
+    pub fn holds_back(&self, pair: Pair) -> bool {
+        self.held_back.contains_key(&pair)
+    }
+
     /// `is_gone` if the sender's node has said so. Otherwise this asks, since it may have missed that.
     pub fn follow(&mut self, cx: &mut Context, receiver: u32, sender: WorkerId, is_gone: bool) {
         *self.followed.entry((sender, receiver)).or_default() |= is_gone;

@@ -19,6 +19,11 @@ impl Node {
         worker.node == self.id() && self.mail.has_worker(worker.index)
     }
 
+    /// Whether a message between these two has come, and waits for a put.
+    pub fn holds_back_mail(&self, receiver: WorkerId, sender: WorkerId) -> bool {
+        self.mail.holds_back((receiver.index, sender))
+    }
+
     /// The worker has left, died or been expelled. What it had sent stays held until it is covered.
     pub fn remove_worker(&mut self, worker: WorkerId) {
         self.dismiss_worker(worker);

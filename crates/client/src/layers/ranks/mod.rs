@@ -170,7 +170,13 @@ impl Ranks {
 
     /// Sends a few bytes to every other rank. It never waits, and never fails.
     pub fn tell_all_at_once(&self, body: &[u8]) {
-        self.worker.session().send_at_once(self.ids.iter().copied(), &self.tag, body);
+        let others = self.ids.iter().copied().filter(|id| *id != self.ids[self.rank]);
+        self.worker.session().send_at_once(others, &self.tag, body);
+    }
+
+    /// The same for one rank's worker, which may be this one.
+    pub fn tell_at_once(&self, to: WorkerId, body: &[u8]) {
+        self.worker.session().send_at_once([to].into_iter(), &self.tag, body);
     }
 
     /// Lets go of the parts that have come for this plan, and of any that come later.
@@ -250,12 +256,14 @@ impl Ranks {
         Some(self.end_for(&out_of_step(rank)))
     }
 
-    /// Shows each of rank 0's unread words in a team that is led, and takes none. Says whether that rank has gone.
-    pub fn peek_at_rank_0(&self, visit: impl FnMut(&[u8])) -> bool {
+    /// Shows each unread word with its sender, and takes none. A long one looks empty. Says whether rank 0 has gone.
+    pub fn peek(&self, mut visit: impl FnMut(WorkerId, &[u8])) -> bool {
         let session = self.worker.session();
         let inbox = &mut *session.inbox();
         session.sort_mail(inbox, u64::MAX);
-        inbox.aside.tagged(&self.tag).filter_map(|(_, letter)| letter.bytes()).for_each(visit);
+        for (_, letter) in inbox.aside.tagged(&self.tag) {
+            visit(letter.sender, letter.bytes().unwrap_or_default());
+        }
         self.rank != 0 && inbox.await_sender(self.ids[0], session)
     }
 

@@ -301,7 +301,9 @@ impl Streams {
                     .offer
                     .is_some_and(|it| is_low(it) && self.judge.may_skip(index, it.0)) => {}
             Answer::Refused(Refusal::LowStep(_)) if player.offer.is_some_and(is_low) => {}
-            Answer::Done if player.offer.is_none() && self.judge.has_room(index) => {}
+            Answer::Done
+                if player.role.writes() && player.offer.is_none() && self.judge.has_room(index) => {
+            }
             Answer::End => player.has_finished = true,
             Answer::WriterDied(told) => player.told = told,
             Answer::Refused(Refusal::Closed) if !self.judge.is_open(index) => {

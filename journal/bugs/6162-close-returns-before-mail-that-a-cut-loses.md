@@ -10,6 +10,6 @@
 
 **Cost.** Python's `close` can raise, which it never did.
 
-**Left.** A worker that has already been expelled when it closes says nothing, since a node that stops in order expels its workers too. That is [bug 6267](6267-close-is-silent-after-its-node-has-gone.md).
+**Left.** A worker that had already been expelled when it closed said nothing, since a node that stops in order expels its workers too. That was [bug 6267](6267-close-is-silent-after-its-node-has-gone.md).
 
 **Tests.** `tests/messages/test_waits_for_safety.py`, and `a_wait_for_safety_outlasts_a_cut_of_its_own_host` in `crates/protocol/tests/hosts/deputies.rs`.

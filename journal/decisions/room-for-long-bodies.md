@@ -29,7 +29,7 @@ The simulator's workers may end with bodies unread, and others in line behind th
 
 **What it costs.**
 
-- A program whose senders get over half of a store ahead, while the receiver waits for them by other means, now waits for good ([6264](../bugs/6264-one-long-message-each-deadlocks-a-gather.md)). It used to work up to five quarters of the store. The manual had always said that `send` waits at 16 MiB unread.
+- At first, a program whose senders got over half of a store ahead, while the receiver waited for them by other means, waited for good ([6264](../bugs/6264-one-long-message-each-deadlocks-a-gather.md)). Now a receiver that reads nothing for a second has its bodies moved to its own memory, so five quarters of a store work as they used to.
 - A worker that waits in line may take its unread bodies into its own memory. As for any message that is passed over, each sender is held up at 32 MiB of those, plus the ones on their way.
 - Waiting bodies stay in their senders' stores ([6381](../bugs/6381-waiting-bodies-fill-their-senders-store.md)).
 - With many busy receivers on one host, their "few" can still add up to the whole store.

@@ -27,12 +27,22 @@ def crowd(senders, receiver):
     return sends
 
 
+def standstill(sends):
+    """Gives those that wait, once an idle receiver has moved all that it will out of the store."""
+    eventually(lambda: sum(send.done() for send in sends) >= 10, 60)
+    while (waiting := [send for send in sends if not send.done()]) and wait(
+        waiting, 3, FIRST_COMPLETED
+    ).done:
+        pass
+    return waiting
+
+
 def test_a_busy_receiver_can_still_put_and_its_senders_wait(start, connect):
     others, small = with_a_small_host(start)
     root = connect(small)
     sends = crowd([connect(others[n % 2]) for n in range(16)], root)
-    waiting = [send for send in sends if not send.done()]
-    assert len(waiting) == 12 and not wait(waiting, 1, FIRST_COMPLETED).done
+    # The store takes four. Moves stop from six on, and the last may begin at five and add four.
+    assert len(standstill(sends)) >= 16 - (4 + 5 + 4)
     root.put(bytes(8 * MB), timeout=30).drop()
     assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(16)]
     assert [send.result(30) for send in sends] == [None] * 16
@@ -43,18 +53,20 @@ def test_a_busy_receiver_can_still_put_and_its_senders_wait(start, connect):
 def test_a_sender_waits_for_its_receiver_beyond_the_limit_on_a_wait_for_room(start, connect):
     cluster = start(1, memory="256MiB", expel_after=8)
     root = connect(cluster.add_node(memory="32MiB"))
-    sends = crowd([connect(cluster.nodes[0]) for _ in range(5)], root)
-    assert len(wait(sends, timeout=8 + 15 + 2).not_done) == 1
-    assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(5)]
+    sends = crowd([connect(cluster.nodes[0]) for _ in range(14)], root)
+    assert wait(sends, timeout=8 + 15 + 2).not_done
+    assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(14)]
+    assert [send.result(30) for send in sends] == [None] * 14
 
 
 def test_a_send_that_times_out_in_line_sends_nothing(start, connect):
     others, small = with_a_small_host(start)
     root, late = connect(small), connect(others[0])
-    sends = crowd([connect(others[0]) for _ in range(4)], root)
+    sends = crowd([connect(others[0]) for _ in range(14)], root)
+    assert standstill(sends)
     with pytest.raises(moorings.Timeout):
-        late.send(root.id, body(9), timeout=0.5)
-    assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(4)]
+        late.send(root.id, body(99), timeout=0.5)
+    assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(14)]
     late.send(root.id, "next")
     assert root.recv(timeout=30).body == "next"
     await_empty(root)
@@ -72,8 +84,8 @@ def test_a_busy_receiver_holds_up_no_neighbour(start, connect):
 def test_the_offers_of_a_silent_host_hold_up_no_other(start, connect):
     others, small = with_a_small_host(start, 3)
     root, healthy = connect(small), connect(others[1])
-    sends = crowd([connect(others[0]) for _ in range(12)], root)
-    wait(sends, timeout=1)  # So that the rest are in line.
+    sends = crowd([connect(others[0]) for _ in range(20)], root)
+    assert len(standstill(sends)) >= 7
     with paused(others[0].pid):
         for _ in range(2):
             root.recv(timeout=20)
@@ -151,8 +163,43 @@ def test_senders_wait_though_their_bodies_are_more_than_their_own_store(start, c
     demand(not any(isinstance(it.exception(), moorings.StoreFull) for it in ended), "StoreFull")
 
 
-@pytest.mark.xfail(reason="bug 6264", strict=True, raises=WrongAnswer)
-def test_each_worker_may_send_one_body_before_the_root_receives(start, connect):
+@pytest.mark.parametrize(
+    ("memory", "count", "size"),
+    [("32MiB", 10, 4 * MB), ("80MiB", 3, 33 * MB)],
+    ids=["five quarters of a store", "too long for the heartbeat"],
+)
+def test_each_worker_may_send_one_body_before_the_root_receives(
+    start, connect, memory, count, size
+):
+    cluster = start(2, memory="256MiB")
+    root = connect(cluster.add_node(memory=memory))
+    senders = [connect(cluster.nodes[n % 2]) for n in range(count)]
+    sends = [begin(sender.send, root.id, body(n, size)) for n, sender in enumerate(senders)]
+    assert [send.result(60) for send in sends] == [None] * count
+    bodies = sorted(root.recv(timeout=30).body for _ in sends)
+    assert bodies == [body(n, size) for n in range(count)]
+    await_empty(root)
+
+
+def test_what_an_idle_receiver_has_moved_counts_only_until_it_is_read(start, connect):
     others, small = with_a_small_host(start)
-    sends = crowd([connect(others[n % 2]) for n in range(6)], connect(small))
-    demand(not wait(sends, timeout=5).not_done, "senders wait for a root that waits for them")
+    senders = [connect(others[n % 2]) for n in range(10)]
+    for root in [connect(small), connect(small)]:
+        sends = crowd(senders, root)
+        assert [send.result(60) for send in sends] == [None] * 10
+        assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(10)]
+
+
+def test_a_move_frees_no_throttled_sender_until_the_receiver_looks(start, connect):
+    others, small = with_a_small_host(start)
+    root, eager = connect(small), connect(others[0])
+    eager.send(root.id, body(99, 9 * MB), timeout=30)
+    with pytest.raises(moorings.Timeout):
+        while True:
+            eager.flush(timeout=30)
+            eager.send(root.id, None, timeout=1)
+    sends = crowd([connect(others[1]) for _ in range(6)], root)
+    assert [send.result(60) for send in sends] == [None] * 6
+    last = begin(lambda: eager.send(root.id, "last", tag=1))
+    assert not wait([last], timeout=1).done
+    assert root.recv(tag=1, timeout=30).body == "last"

@@ -1,16 +1,18 @@
 """A wait for messages to be safe succeeds only once they are, or says that it gave up."""
 
 import asyncio
-import contextlib
+import os
+import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import wait
 
 import pytest
 
 import moorings
 import moorings.aio
-from support import WrongAnswer, demand
+from support import MB, ROOT, eventually
 from support.faults import pause, paused
 from support.open_bugs import begin
 
@@ -100,23 +102,95 @@ def test_with_no_third_host_a_close_says_so_and_does_not_raise(start, connect, c
     assert DOUBT in capfd.readouterr().err
 
 
-def test_a_worker_whose_node_has_gone_closes_in_silence(hosts, connect, capfd):
+def leave_unsafe(here, sender, receiver):
+    sender.send(receiver.id, "ebb")
+    pause(here.pid)
+    sender.send(receiver.id, "flood")
+
+
+def test_close_tells_of_messages_that_were_lost_just_before_it(hosts, connect, capfd):
     here, there, _ = hosts
     sender = connect(here)
-    sender.send(connect(there).id, "tide")
+    handle = sender.put(bytes(MB))
+    leave_unsafe(here, sender, connect(there))
+    here.kill()
+    # Neither of these raises, so neither tells of the loss.
+    eventually(lambda: not sender.alive)
+    handle.drop()
+    sender.close()
+    sender.close()
+    assert capfd.readouterr().err.count(DOUBT) == 1
+
+
+LOSER = """if True:
+    import os, signal, sys, time, moorings
+    from support.faults import pause
+    here, pid, receiver, there = sys.argv[1:]
+    sender = moorings.connect(here)
+    sender.send(receiver, "ebb")
+    pause(int(pid))
+    sender.send(receiver, "flood")
+    os.kill(int(pid), signal.SIGKILL)
+    while sender.alive:
+        time.sleep(0.01)
+    moorings.connect(there)"""
+
+
+def test_an_exit_tells_of_messages_that_were_lost_before_it(hosts, connect):
+    here, there, _ = hosts
+    words = [here.address, str(here.pid), connect(there).id, there.address]
+    ended = subprocess.run(
+        [sys.executable, "-c", LOSER, *words], cwd=ROOT / "tests", text=True, capture_output=True
+    )
+    assert (ended.returncode, ended.stderr.count(DOUBT)) == (0, 1), ended.stderr
+
+
+def test_a_worker_whose_node_has_gone_closes_in_silence_with_nothing_to_tell(hosts, connect, capfd):
+    here, there, _ = hosts
+    receiver = connect(there)
+    idle, flushed, local, told = workers = [connect(here) for _ in range(4)]
+    flushed.send(receiver.id, "tide")
+    flushed.flush(timeout=30)
+    local.send(idle.id, "tide")
+    leave_unsafe(here, told, receiver)
+    here.kill()
+    with pytest.raises(moorings.Expelled):
+        told.flush(timeout=30)
+    for worker in workers:
+        worker.close()
+    assert DOUBT not in capfd.readouterr().err
+
+
+def test_nor_does_one_tell_of_messages_that_its_stopping_node_delivered(hosts, connect, capfd):
+    here, there, _ = hosts
+    sender, receiver = connect(here), connect(there)
+    sender.send(receiver.id, "tide")
+    os.kill(here.pid, signal.SIGTERM)
+    eventually(lambda: not here.running, 60)
+    sender.close()
+    assert DOUBT not in capfd.readouterr().err
+    assert receiver.recv(timeout=20).body == "tide"
+
+
+def test_nor_of_messages_that_had_long_been_safe(hosts, connect, capfd):
+    here, there, _ = hosts
+    sender, other, receiver = connect(here), connect(here), connect(there)
+    sender.send(receiver.id, "tide")
+    receiver.recv(timeout=20)
+    other.send(receiver.id, "tide")
+    other.flush(timeout=30)
+    # Both are safe now. Nothing shows when the node has said so, which takes two of its looks.
+    time.sleep(3)
     here.kill()
     sender.close()
     assert DOUBT not in capfd.readouterr().err
 
 
-@pytest.mark.xfail(reason="bug 6267", strict=True, raises=WrongAnswer)
-def test_close_tells_of_messages_that_were_lost_just_before_it(hosts, connect, capfd):
-    here, there, _ = hosts
-    sender, receiver = connect(here), connect(there)
-    sender.send(receiver.id, "ebb")
-    pause(here.pid)
-    sender.send(receiver.id, "flood")
-    here.kill()
-    with contextlib.suppress(moorings.Expelled):
-        sender.close()
-        demand(DOUBT in capfd.readouterr().err, "close says nothing")
+def test_nor_of_messages_in_a_cluster_that_its_own_process_has_closed(capfd):
+    with moorings.LocalCluster(2, memory="64MiB") as cluster:
+        here, there = cluster.nodes
+        sender = moorings.connect(here.address)
+        with moorings.connect(there.address) as receiver:
+            leave_unsafe(here, sender, receiver)
+    sender.close()
+    assert DOUBT not in capfd.readouterr().err

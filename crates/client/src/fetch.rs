@@ -94,7 +94,7 @@ impl Opener {
 impl Drop for Opener {
     fn drop(&mut self) {
         if let Some(container) = self.container {
-            let _ = self.worker.session().request(|outbox| {
+            self.worker.session().request_quietly(|outbox| {
                 outbox.change_nests(|nests, spare| nests.release(container, spare))
             });
         }

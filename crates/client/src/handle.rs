@@ -227,7 +227,7 @@ impl Handle {
         if self.is_dropped() {
             return;
         }
-        let _ = self.session().request(|outbox| {
+        self.session().request_quietly(|outbox| {
             if self.dropped.swap(true, Relaxed) {
                 return Ok(());
             }
@@ -342,7 +342,7 @@ impl Handle {
         if limit == 0 || self.stored_bytes > limit || self.is_carried() {
             return;
         }
-        let _ = self.session().request(|outbox| match self.listed()? {
+        self.session().request_quietly(|outbox| match self.listed()? {
             Some(listed) if outbox.carried.has_room_for(id, self.stored_bytes) => {
                 outbox.carried.insert(id, bytes);
                 self.carried.store(true, Relaxed);

@@ -1,6 +1,6 @@
 //! Receiving messages: taking the oldest that matches, and setting the others aside.
 
-use std::{collections::BTreeSet, iter::from_fn, mem::take, ops::Deref, sync::Arc};
+use std::{iter::from_fn, mem::take, ops::Deref, sync::Arc};
 
 use moorings_ipc::{Call, Delivery, Outcome, Request};
 use moorings_types::WorkerId;
@@ -124,6 +124,7 @@ impl Worker {
     /// Reads the ring once at most, so that a flood can't keep it from returning. With nothing
     /// `wanted`, it sets every message aside.
     pub(crate) fn look(&self, inbox: &mut Inbox, wanted: Option<&Filter>) -> Result<Look> {
+        inbox.release_mailbox(self.session());
         Self::look_as(self.session(), inbox, wanted.map(|it| (self, it)), u64::MAX)
     }
 
@@ -241,9 +242,9 @@ impl Session {
 
     /// For a call that may need the room of this worker's unread bodies. They move to its own memory.
     pub(crate) fn clear_bodies_from_store(self: &Arc<Self>, inbox: &mut Inbox) {
+        inbox.release_mailbox(self);
         self.sort_mail(inbox, u64::MAX);
-        let places = inbox.to_copy_out.iter().copied().chain(inbox.aside.with_bodies_in_store());
-        inbox.to_copy_out = BTreeSet::from_iter(places).into_iter().collect();
+        inbox.queue_bodies_in_store();
         self.copy_out(inbox, u64::MAX);
     }
 

@@ -18,7 +18,7 @@ impl Worker {
 
     /// The same for a process that is ending, and can only say on standard error if it fails.
     pub fn secure_mail_at_exit(&self, wait: Wait) {
-        if self.session().check_with_node().is_ok()
+        if self.is_running_or_complain()
             && let Err(cause) = self.await_safety(wait)
         {
             complain(&self.doubt_mail(&cause));
@@ -26,10 +26,10 @@ impl Worker {
     }
 
     /// Like [`Self::close`], but it fails only if the worker's messages are not known to be safe.
-    /// A worker that had ended before has nothing to wait for.
+    /// A worker that had ended before has nothing to wait for, and only says so on standard error.
     pub fn close_safely(&self, wait: Wait) -> Result<()> {
         let session = self.session();
-        let has_mail = session.check_with_node().is_ok()
+        let has_mail = self.is_running_or_complain()
             && session.with_outbox(|it| !it.unflushed.unsecured_hosts(self.host()).is_empty());
         let Some(cause) = session.close(wait).and_then(|it| it).err().filter(|_| has_mail) else {
             return Ok(());
@@ -44,6 +44,29 @@ impl Worker {
     /// The same for a caller who can't be given an error.
     pub fn close_or_complain(&self, wait: Wait) {
         self.close_safely(wait).unwrap_or_else(|error| complain(&error));
+    }
+
+    /// Whether it was expelled or lost its node with messages that were not known to be safe, and no call has said so.
+    pub fn has_untold_loss(&self) -> bool {
+        self.session().has_ended_unawares()
+            && self.session().with_outbox(|it| {
+                !it.is_mail_marked_safe() && !it.unflushed.unsecured_hosts(self.host()).is_empty()
+            })
+    }
+
+    /// For a program that is about to end the whole cluster, so that nobody will be left to miss a message.
+    pub fn expect_end_of_cluster(&self) {
+        self.session().expect_end();
+    }
+
+    fn is_running_or_complain(&self) -> bool {
+        if self.session().ended_with_node().is_none() {
+            return true;
+        }
+        if self.has_untold_loss() {
+            _ = self.session().check_with_node().inspect_err(|it| complain(&self.doubt_mail(it)));
+        }
+        false
     }
 
     fn await_safety(&self, wait: Wait) -> Result<()> {
@@ -64,9 +87,7 @@ impl Worker {
 
     fn doubt_mail(&self, cause: &Error) -> Error {
         let fate = match cause.kind {
-            ErrorKind::Expelled => {
-                "It was expelled or lost its node meanwhile, so they may be lost"
-            }
+            ErrorKind::Expelled => "It was expelled or lost its node, so they may be lost",
             _ => "They will still arrive, unless this host dies or is expelled first",
         };
         let message = format!(

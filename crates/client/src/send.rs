@@ -68,7 +68,7 @@ struct Wrapper<'a> {
 
 impl Drop for Wrapper<'_> {
     fn drop(&mut self) {
-        let _ = self.session.request(|outbox| outbox.let_go(self.body));
+        self.session.request_quietly(|outbox| outbox.let_go(self.body));
     }
 }
 
@@ -298,6 +298,9 @@ impl Worker {
             };
             if matches!(offer, Ok(Offer::Sent)) {
                 outbox.unflushed.note_sent(to, lease);
+                if to.node != self.worker_id().node {
+                    outbox.note_mail_for_afar();
+                }
             }
             outbox.spare_body = bytes;
             // The process may have been paused, and expelled, between the last check and the write.

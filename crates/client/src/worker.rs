@@ -94,7 +94,7 @@ impl Worker {
 
     /// Whether another worker is known to have taken this one's name.
     pub fn is_replaced(&self) -> bool {
-        if self.check().is_ok() {
+        if self.is_alive() {
             drop(self.session().notices());
         }
         self.session().is_replaced()
@@ -111,6 +111,11 @@ impl Worker {
     /// Fails if this worker was closed or expelled, or was inherited through a fork.
     pub fn check(&self) -> Result<()> {
         self.session().check()
+    }
+
+    /// Whether [`Self::check`] would succeed.
+    pub fn is_alive(&self) -> bool {
+        self.session().ended().is_none()
     }
 
     /// The cluster's status, as JSON.

@@ -231,6 +231,10 @@ pub enum Request<'a> {
     Fetched(Handle),
     /// A [`Call::Fetch`] of each of these slabs. The node asks each host for all of its at once.
     FetchParts(Vec<(CallId, Handle, Slab)>),
+    /// So many bytes of long bodies are unread, of those that [`Notice::MoveBodies`] has had moved.
+    MovedBodies(u64),
+    /// Whether the mailbox is to stay full if it is, since it is not the program that empties it.
+    HoldMailbox(bool),
 }
 
 impl Request<'_> {
@@ -389,6 +393,8 @@ pub enum Notice {
     Replaced,
     /// Why the cluster's log stands still, as far as the node can tell, or that it runs again.
     LogTrouble(Option<String>),
+    /// Senders wait for the room of the worker's unread bodies. It should move those to its own memory.
+    MoveBodies,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -45,7 +45,9 @@ pub use pins::PinIds;
 pub use private::{Private, has_spare_mapping};
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
-pub use session::{Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};
+pub use session::{
+    Inlet, NodeSession, Outlet, Sleeper, UnmarkedRequests, WorkerEnds, WorkerSession,
+};
 pub use shelf::Shelf;
 pub use store::{Blob, BlobMut, Fence, Room, Store, Usage};
 pub use turns::{Haste, ask_for_short_turns};

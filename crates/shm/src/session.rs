@@ -92,6 +92,8 @@ struct Layout {
     to_worker: [Ring; 2],
     shelf: Shelf,
     pins_taken: PinsTaken,
+    /// The worker need not worry about the messages in so many bytes of its requests. It outlasts the node.
+    safe_requests: AtomicU64,
 }
 
 const DELIVERIES: usize = 0;
@@ -140,6 +142,18 @@ impl Sleeper {
 impl Drop for Sleeper {
     fn drop(&mut self) {
         Signal::notify_all(self.shared.signals_of(self.which));
+    }
+}
+
+/// A worker's first requests. It can be shown that their messages are safe even after its session has ended.
+pub struct UnmarkedRequests {
+    shared: Arc<Shared<Layout>>,
+    bytes: u64,
+}
+
+impl UnmarkedRequests {
+    pub fn mark_safe(self) {
+        self.shared.safe_requests.fetch_max(self.bytes, Release);
     }
 }
 
@@ -218,6 +232,12 @@ impl NodeSession {
     /// Whether a ring that was full can now take more.
     pub fn has_new_room(&self) -> bool {
         (0..2).any(|i| self.stalled[i] && self.shared.to_worker[i].room(self.written[i]) != Ok(0))
+    }
+
+    /// All that have been read, unless those are marked as safe already.
+    pub fn unmarked_requests(&self) -> Option<UnmarkedRequests> {
+        (self.read > self.shared.safe_requests.load(Relaxed))
+            .then(|| UnmarkedRequests { shared: self.shared.clone(), bytes: self.read })
     }
 
     /// How many bytes of deliveries the worker has taken, ever.
@@ -438,6 +458,16 @@ impl Outlet {
             mark => mark,
         };
         (1..=self.written).contains(&mark)
+    }
+
+    /// How many bytes have been written, ever.
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    /// In how many of those the node has found every message to be safe.
+    pub fn safe(&self) -> u64 {
+        self.session.shared.safe_requests.load(Acquire)
     }
 
     /// Makes all that has been written urgent.

@@ -85,7 +85,7 @@ class Supervisor:
                 # Ctrl-C at a prompt is meant for the running call, not for the cluster.
                 start_new_session=True,
             )
-        ending = (os.getpid(), self._requests, process, directory, founder)
+        ending = (os.getpid(), self._requests, process, directory, hands_over, founder)
         self.stop: weakref.finalize[Any, Any] = weakref.finalize(self, _stop, *ending)
         """Returns whether it stopped the nodes."""
         self.ids: set[str] = set()
@@ -112,6 +112,7 @@ def _stop(
     requests: socket.socket,
     supervisor: subprocess.Popen[bytes],
     directory: Path,
+    hands_over: bool,
     founder: Founder | None,
 ) -> bool:
     if os.getpid() != launcher:
@@ -119,6 +120,8 @@ def _stop(
     if has_ended := founder is not None and founder.has_ended_cluster(directory):
         with contextlib.suppress(OSError):
             requests.send(b'"ended"')
+    if has_ended or not hands_over:
+        _native.expect_end_of_cluster(str(directory))
     # Unlike closing, this is felt even while forked children have the socket too.
     requests.shutdown(socket.SHUT_WR)
     requests.close()

@@ -141,8 +141,13 @@ impl Aside {
         self.stored_bytes
     }
 
-    pub fn with_bodies_in_store(&self) -> impl Iterator<Item = Place> {
-        self.ahead.iter().copied()
+    pub fn has(&self, place: Place) -> bool {
+        self.letters.contains_key(&place)
+    }
+
+    /// Those that came ahead of their letters, with their sizes.
+    pub fn bodies_in_store(&self) -> impl Iterator<Item = (Place, u64)> {
+        self.ahead.iter().map(|place| (*place, self.letters[place].stored_bytes()))
     }
 
     /// For the message that has just left the ring.

@@ -137,7 +137,7 @@ impl Session {
     fn next_completed(&self) -> Option<Completed> {
         let mut notices = self.notices();
         notices.completed.pop_front().or_else(|| {
-            let error = self.check().err()?;
+            let error = self.describe(self.ended()?);
             let call = *notices.in_background.keys().next()?;
             // Its answer may yet come, and bring a pin.
             notices.give_up(call, Undo::Nothing, self);

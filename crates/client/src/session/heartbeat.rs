@@ -7,13 +7,13 @@
 use std::{
     io,
     sync::{Arc, atomic::Ordering::SeqCst},
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use moorings_ipc::Request;
 
-use super::{Outbox, Session, lock, orphans};
+use super::{Outbox, Session, lock, mover, orphans};
 
 /// How long it may wait for room in the ring before it looks at the socket again.
 const ROOM_PATIENCE: Duration = Duration::from_millis(50);
@@ -30,7 +30,7 @@ pub(super) fn start(session: Arc<Session>) -> io::Result<()> {
 
 fn run(session: &Arc<Session>) {
     super::IS_INSIDE.set(true);
-    let mut dead_nodes_arena = None;
+    let (mut dead_nodes_arena, mut mover) = (None, None::<JoinHandle<()>>);
     while !is_finished(session) {
         if session.shared.beat() {
             session.tell(&Request::Overslept, true);
@@ -38,13 +38,19 @@ fn run(session: &Arc<Session>) {
         // Or a call that is busy copying, and so reads no clock, would seem to be suspended.
         moorings_shm::awake_time();
         // Late answers to abandoned calls may hold memory, and no other thread need ever look.
-        if !session.is_disconnected() {
-            drop(session.notices());
+        let should_move =
+            !session.is_disconnected() && std::mem::take(&mut session.notices().should_move_bodies);
+        mover.take_if(|it| it.is_finished());
+        if should_move && mover.is_none() {
+            // If no thread can start, the node asks again.
+            mover = mover::start(session.clone()).ok();
         }
         // So may the bodies that a `recv` passed over, if it returned before the node had answered.
         if session.ended().is_none()
+            && mover.is_none()
             && let Ok(mut inbox) = session.inbox.try_lock()
         {
+            inbox.report_moved(session);
             session.copy_out(&mut inbox, LONGEST_BODY_BYTES);
             // And so may the parts that come for a team after its end.
             if session.has_lease() && inbox.expects_late_parts(session) {

@@ -4,7 +4,7 @@
 //! allowance of its own here. Invariant: a sender is deferred only because of its own messages, and
 //! not while a `recv` names it and has no match.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use moorings_ipc::{Request, frame};
 use moorings_shm::Inlet;
@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 
 use super::{
     Aside, Content, Filter, Letter, Place, Session, Undo,
+    mover::Moved,
     teams::{NEWS, Teams},
 };
 use crate::{Error, Tag, packing::Layout};
@@ -29,6 +30,7 @@ pub(crate) struct Inbox {
     pub aside: Aside,
     /// Long bodies to be copied out of the store, where they would take the room of the next.
     pub to_copy_out: VecDeque<Place>,
+    pub(super) moved: Moved,
     /// Nonsense that was met by a call which could not report it.
     pub failure: Option<Error>,
     deferred: FxHashSet<WorkerId>,
@@ -47,6 +49,7 @@ impl Inbox {
             reader,
             aside,
             to_copy_out,
+            moved: Moved::default(),
             failure: None,
             deferred,
             followed,
@@ -103,6 +106,13 @@ impl Inbox {
         if is_over && !is_awaited && self.deferred.insert(sender) {
             session.tell(&Request::Defer(sender, true), true);
         }
+    }
+
+    /// Has all the bodies that came ahead of their letters copied out.
+    pub fn queue_bodies_in_store(&mut self) {
+        let in_store = self.aside.bodies_in_store().map(|(place, _)| place);
+        let places = BTreeSet::from_iter(self.to_copy_out.iter().copied().chain(in_store));
+        self.to_copy_out = places.into_iter().collect();
     }
 
     /// One of this sender's letters has been received.

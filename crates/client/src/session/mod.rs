@@ -12,6 +12,7 @@ mod call;
 mod heartbeat;
 mod inbox;
 mod lingering;
+mod mover;
 mod notices;
 mod orphans;
 mod outbox;
@@ -78,6 +79,8 @@ pub(crate) struct Session {
     /// See [`Self::shut`].
     is_shut: AtomicBool,
     disconnected: AtomicBool,
+    /// A call has failed because the worker has ended, so its program knows.
+    has_told_of_end: AtomicBool,
     inherited: AtomicBool,
     /// Another worker has taken this one's name.
     replaced: AtomicBool,
@@ -127,6 +130,7 @@ impl Session {
                 leaving: AtomicBool::new(false),
                 is_shut: AtomicBool::new(false),
                 disconnected: AtomicBool::new(false),
+                has_told_of_end: AtomicBool::new(false),
                 inherited: AtomicBool::new(false),
                 replaced: AtomicBool::new(false),
                 end: OnceLock::new(),
@@ -175,9 +179,15 @@ impl Session {
         self.with_outbox(|outbox| self.check().and_then(|()| write(outbox)))
     }
 
-    /// For requests that mean nothing once the worker has ended.
+    /// For requests that mean nothing once the worker has ended, and whose failure nobody hears of.
+    pub fn request_quietly(&self, write: impl FnOnce(&mut Outbox) -> Result<()>) {
+        if !self.is_inherited() {
+            self.with_outbox(|outbox| self.ended().is_none().then(|| write(outbox)));
+        }
+    }
+
     pub fn tell(&self, request: &Request, urgent: bool) {
-        let _ = self.request(|outbox| outbox.push(request, urgent));
+        self.request_quietly(|outbox| outbox.push(request, urgent));
     }
 
     pub fn drop_all(&self, held: &[protocol::Handle]) {
@@ -266,17 +276,29 @@ impl Session {
         self.connection.nudge();
     }
 
+    /// The program is taken to hear of the error. Whatever would swallow that asks [`Self::ended`].
     pub fn check(&self) -> Result<()> {
         self.ended().map_or(Ok(()), |end| Err(self.explain(end)))
     }
 
     /// Also fails if the node has only just gone, and the heartbeat has yet to notice.
     pub fn check_with_node(&self) -> Result<()> {
-        self.check()?;
-        match self.connection.is_readable() {
-            true => Err(self.explain(End::Disconnected)),
-            false => Ok(()),
-        }
+        self.ended_with_node().map_or(Ok(()), |end| Err(self.explain(end)))
+    }
+
+    pub fn ended_with_node(&self) -> Option<End> {
+        self.ended().or_else(|| self.connection.is_readable().then_some(End::Disconnected))
+    }
+
+    /// Whether it has been expelled or has lost its node, and no call has said so.
+    pub fn has_ended_unawares(&self) -> bool {
+        matches!(self.ended_with_node(), Some(End::Expelled | End::Disconnected))
+            && !self.has_told_of_end.load(Relaxed)
+    }
+
+    /// The program is about to end the node itself, and need not be told of that.
+    pub fn expect_end(&self) {
+        self.has_told_of_end.fetch_or(self.ended_with_node().is_none(), Relaxed);
     }
 
     pub fn check_not_inherited(&self) -> Result<()> {
@@ -285,6 +307,13 @@ impl Session {
 
     #[cold]
     fn explain(&self, end: End) -> Error {
+        if matches!(end, End::Expelled | End::Disconnected) {
+            self.has_told_of_end.store(true, Relaxed);
+        }
+        self.describe(end)
+    }
+
+    fn describe(&self, end: End) -> Error {
         let (kind, what) = match end {
             End::Closed => (ErrorKind::Refused, "was closed, which dropped its handles"),
             End::Expelled => (ErrorKind::Expelled, "was expelled, and its handles are void"),

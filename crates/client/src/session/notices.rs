@@ -43,6 +43,7 @@ pub(crate) struct Notices {
     pub confirming: FxHashMap<CallId, (WorkerId, Beginning)>,
     pub peers: Peers,
     pub log_trouble: Option<String>,
+    pub should_move_bodies: bool,
 }
 
 impl Notices {
@@ -64,6 +65,7 @@ impl Notices {
             confirming: FxHashMap::default(),
             peers: Peers::default(),
             log_trouble: None,
+            should_move_bodies: false,
         }
     }
 
@@ -95,6 +97,7 @@ impl Notices {
                 self.note_gone(peer, session);
             }
             Notice::NameInDoubt(peer) => self.peers.doubt_name_of(peer),
+            Notice::MoveBodies => self.should_move_bodies = true,
             Notice::Replaced => session.replaced.store(true, Relaxed),
             Notice::LogTrouble(trouble) => self.log_trouble = trouble,
         }

@@ -16,6 +16,8 @@ pub(crate) struct Outbox {
     queue: Vec<u8>,
     sent: usize,
     pub unflushed: Unflushed,
+    /// Where in the ring the last message for another host ends.
+    mail_end: u64,
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
     pub nests: Nests,
@@ -31,6 +33,7 @@ impl Outbox {
             queue: Vec::new(),
             sent: 0,
             unflushed: Unflushed::default(),
+            mail_end: 0,
             spare_body: Vec::new(),
             nests: Nests::default(),
             carried: Carried::default(),
@@ -73,6 +76,16 @@ impl Outbox {
         }
         self.write(true);
         Ok(true)
+    }
+
+    /// The request that has just been taken sends a message to another host.
+    pub fn note_mail_for_afar(&mut self) {
+        self.mail_end = self.outlet.written();
+    }
+
+    /// Whether the node has shown, unasked, that all of those are safe.
+    pub fn is_mail_marked_safe(&self) -> bool {
+        self.mail_end <= self.outlet.safe()
     }
 
     pub fn is_empty(&self) -> bool {

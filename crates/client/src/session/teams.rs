@@ -179,7 +179,7 @@ impl Session {
         for to in to {
             let mut notices = self.notices();
             // If this worker has ended, its going is the news.
-            _ = self.request(|outbox| {
+            self.request_quietly(|outbox| {
                 // The node does not say which message has come back, so those before the news are confirmed first.
                 if outbox.unflushed.has(to) {
                     let call = self.new_call_id();

@@ -330,6 +330,8 @@ impl Dispatcher {
             self.expel(worker, "has been silent for too long");
         }
         self.ask_who_ran_on();
+        self.workers.mark_safe_mail(&self.host);
+        self.host.node().inspect(|node| self.workers.ask_idle_receivers(node, self.now));
         if self.lapsed.first().is_some_and(|peer| !self.host.is_away(*peer)) {
             self.note_lapsed();
         }

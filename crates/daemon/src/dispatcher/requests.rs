@@ -26,6 +26,7 @@ impl Dispatcher {
         self.see_off(worker);
         if was_member {
             self.workers.keep_only_arrays(worker);
+            self.workers.mark_mail_later(worker);
         }
     }
 
@@ -129,6 +130,8 @@ impl Dispatcher {
             (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),
             (Request::Pledge(put), Some(node)) => node.pledge(worker, put)?,
             (Request::Fetched(handle), Some(node)) => node.note_fetched(handle),
+            (Request::MovedBodies(bytes), _) => self.workers.note_moved_bodies(worker, bytes)?,
+            (Request::HoldMailbox(is_held), _) => self.workers.hold_mailbox(worker, is_held)?,
             (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }

@@ -56,6 +56,9 @@ impl Dispatcher {
         let patience = handover.limit;
         let copies = self.host.hand_over().err().unwrap_or_default();
         let mail = self.host.undelivered_mail();
+        if mail == 0 {
+            self.workers.mark_all_mail();
+        }
         let left = match (copies.values, mail) {
             (0, 0) => {
                 self.ended_handover = Some(*handover).filter(Patience::outlasts_company);

@@ -3,10 +3,12 @@
 pub mod call_handler;
 pub mod calls;
 mod fetch_calls;
+mod idle_receivers;
 pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
 mod put_calls;
+mod safe_mail;
 pub mod session;
 mod shelves;
 mod stream_calls;
@@ -37,7 +39,9 @@ use crate::{
     },
     poller::{Poller, Source},
     workers::{
+        idle_receivers::IdleReceivers,
         inherited_pins::Heirs,
+        safe_mail::Unmarked,
         session::{PinUse, Session, Staged},
         shelves::Shelves,
         waker::Waker,
@@ -82,6 +86,8 @@ pub struct Workers {
     mailbox_body_bytes: u64,
     sessions: FxHashMap<WorkerId, Session>,
     shelves: Shelves,
+    idle: IdleReceivers,
+    unmarked: Unmarked,
     silence: Silence<WorkerId>,
     next_look: Time,
     lease: Time,
@@ -110,6 +116,8 @@ impl Workers {
             mailbox_body_bytes: mailbox_body_bytes(memory_bytes),
             sessions: FxHashMap::default(),
             shelves: Shelves::default(),
+            idle: IdleReceivers::new(memory_bytes),
+            unmarked: Unmarked::default(),
             silence: Silence::of_workers(settings),
             next_look: Time::ZERO,
             lease: Time::ZERO,
@@ -213,6 +221,8 @@ impl Workers {
     /// The node's own membership has ended.
     pub fn expel_all(&mut self) {
         self.lease = Time::ZERO;
+        // What is unsafe now never becomes safe.
+        self.unmarked = Unmarked::default();
         self.clear_shelves();
         for session in self.sessions.values_mut().filter(|session| session.is_member()) {
             session.shared.expel_unheard();

@@ -82,6 +82,9 @@ pub struct Session {
     bodies: VecDeque<(u64, u64)>,
     body_bytes: u64,
     mailbox_full: bool,
+    /// As the worker has last said, for [idle receivers](super::idle_receivers).
+    pub is_mailbox_held: bool,
+    pub moved_bytes: u64,
 }
 
 /// Bytes on their way into a ring.
@@ -138,6 +141,8 @@ impl Session {
             bodies: VecDeque::new(),
             body_bytes: 0,
             mailbox_full: false,
+            is_mailbox_held: false,
+            moved_bytes: 0,
         })
     }
 
@@ -327,7 +332,8 @@ impl Session {
         }
         let scale = if self.mailbox_full { 2 } else { 1 };
         let full = self.deliveries.len() * scale > MAILBOX_BYTES
-            || self.body_bytes.saturating_mul(scale) > body_limit;
+            || self.body_bytes.saturating_mul(scale) > body_limit
+            || self.mailbox_full && self.is_mailbox_held;
         (std::mem::replace(&mut self.mailbox_full, full) != full).then_some(full)
     }
 

@@ -55,17 +55,28 @@ impl Host {
     /// Ends with [`Event::Done`] once all the mail that is on its way to these hosts is safe, or with
     /// [`Reason::NoBackup`] once the rest is for a silent one, and the view has no third. It outlasts the worker.
     pub fn secure_mail(&mut self, worker: WorkerId, call: CallId, hosts: &[NodeId]) {
-        let unsafe_mail = |host: &NodeId| {
-            let mail = &self.links.get(host)?.unhandled;
-            (mail.safe() < mail.sent()).then(|| (*host, mail.sent()))
-        };
-        let awaited = Vec::from_iter(hosts.iter().filter_map(unsafe_mail));
+        let awaited = Vec::from_iter(hosts.iter().filter_map(|host| self.unsafe_mail_for(*host)));
         for &(host, _) in &awaited {
             self.ask_to_answer(host);
             self.review_deposits_for(host, false);
         }
         self.safekeeping.waits.insert((worker, call), awaited);
         self.review_waits();
+    }
+
+    /// Each host for which there is mail that only this one has, and the number of the last.
+    pub fn unsafe_mail(&self) -> Vec<(NodeId, u64)> {
+        Vec::from_iter(self.links.iter().filter_map(|(host, _)| self.unsafe_mail_for(*host)))
+    }
+
+    /// For one of [`Self::unsafe_mail`].
+    pub fn is_still_unsafe(&self, &(host, last): &(NodeId, u64)) -> bool {
+        self.links.get(&host).is_some_and(|link| link.unhandled.safe() < last)
+    }
+
+    fn unsafe_mail_for(&self, host: NodeId) -> Option<(NodeId, u64)> {
+        let mail = &self.links.get(&host)?.unhandled;
+        (mail.safe() < mail.sent()).then(|| (host, mail.sent()))
     }
 
     /// No event follows.
@@ -82,9 +93,7 @@ impl Host {
 
     fn end_waits(&mut self) {
         for ((worker, call), mut hosts) in std::mem::take(&mut self.safekeeping.waits) {
-            hosts.retain(|(host, last)| {
-                self.links.get(host).is_some_and(|link| link.unhandled.safe() < *last)
-            });
+            hosts.retain(|mail| self.is_still_unsafe(mail));
             if hosts.iter().all(|(host, _)| self.is_silent(*host) && self.lacks_a_third(*host)) {
                 let result = hosts.is_empty().then_some(Outcome::Nothing).ok_or(Reason::NoBackup);
                 self.events.push_back(HostEvent::Node(Event::Done { worker, call, result }));

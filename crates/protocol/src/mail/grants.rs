@@ -69,6 +69,11 @@ impl Grants {
         !self.line.is_empty()
     }
 
+    /// Those that wait for their receivers, oldest first.
+    pub fn held_up(&self, settings: &Settings) -> impl Iterator<Item = &Offer> {
+        self.line.iter().filter(|offer| !self.has_room_for(offer.receiver, settings))
+    }
+
     pub fn note_bytes(&mut self, body: ValueId, now: Time) {
         let moved_at = self.unread.get_mut(&body).and_then(|grant| grant.moved_at.as_mut());
         moved_at.into_iter().for_each(|at| *at = now);

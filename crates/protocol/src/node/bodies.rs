@@ -120,6 +120,12 @@ impl Node {
         self.grants.has_line()
     }
 
+    /// The bodies that wait for their receivers here to read others, oldest first.
+    pub fn bodies_held_up(&self) -> impl Iterator<Item = (WorkerId, ValueId)> {
+        let offers = self.grants.held_up(self.cx.settings());
+        offers.map(|it| (WorkerId { node: self.id(), index: it.receiver }, it.body.value))
+    }
+
     pub(crate) fn note_body_progress(&mut self, value: ValueId) {
         self.grants.note_bytes(value, self.cx.now());
     }

@@ -355,7 +355,7 @@ impl Ranks {
 impl Drop for Ranks {
     fn drop(&mut self) {
         // A forked child must not touch the inbox, which another thread may have had locked.
-        if self.worker.check().is_ok() {
+        if self.worker.is_alive() {
             self.let_go("this team");
         }
     }

@@ -1070,10 +1070,10 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6261: a dead host's offers hold up every other sender's long messages](6261-a-dead-hosts-offers-hold-up-other-senders.md)
 - [Bug 6262: senders on the receiver's own host starve all others](6262-local-senders-starve-other-hosts.md)
 - [Bug 6263: closing a `LocalCluster` that has joined a full cluster never ends](6263-closing-a-joined-cluster-hangs.md)
-- [Bug 6264: one long message from each worker can deadlock a gather](6264-one-long-message-each-deadlocks-a-gather.md) **Open.**
+- [Bug 6264: one long message from each worker can deadlock a gather](6264-one-long-message-each-deadlocks-a-gather.md)
 - [Bug 6265: small values that have their backups again can't be published, beside a large one](6265-tickets-wait-beside-a-large-value.md) **Open.**
 - [Bug 6266: `hosts` names a backup that can never have the value](6266-hosts-names-a-keeper-that-is-too-small.md)
-- [Bug 6267: `close` says nothing of mail that was lost just before it](6267-close-is-silent-after-its-node-has-gone.md) **Open.**
+- [Bug 6267: `close` says nothing of mail that was lost just before it](6267-close-is-silent-after-its-node-has-gone.md)
 - [Bug 6268: shedding still stops a consumer that sends its result](6268-shedding-keeps-a-long-message-out.md)
 - [6271: a batch script's own alarm sets the job's work aside](6271-a-batch-scripts-own-alarm-sets-the-work-aside.md)
 - [6272: a plot that outlives the model costs its last checkpoint](6272-a-plot-that-outlives-the-model-costs-its-last-checkpoint.md)
@@ -1086,12 +1086,22 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [6279: a job with a survivor is never salvaged](6279-a-job-with-a-survivor-is-never-salvaged.md)
 - [Bug 6281: a team hangs on an empty stream that was once full](6281-a-team-hangs-on-a-stream-that-was-once-full.md)
 - [Bug 6282: a `publish` with a short timeout never succeeds](6282-a-publish-with-a-short-timeout-never-succeeds.md)
-- [Bug 6283: an unchanged object can be refused as a repeat](6283-an-unchanged-object-is-refused-as-a-repeat.md) **Open.**
-- [Bug 6284: a checkpoint gets ahead of a step that is still moving](6284-a-checkpoint-passes-a-step-that-is-moving.md) **Open.**
-- [Bug 6285: a team's open writer holds its last step](6285-an-open-writer-holds-its-last-step.md) **Open.**
+- [Bug 6283: an unchanged object can be refused as a repeat](6283-an-unchanged-object-is-refused-as-a-repeat.md)
+- [Bug 6284: a checkpoint gets ahead of a step that is still moving](6284-a-checkpoint-passes-a-step-that-is-moving.md)
+- [Bug 6285: a team's open writer holds its last step](6285-an-open-writer-holds-its-last-step.md)
+- [Bug 6286: an archiver that ends throws away the model's last save](6286-an-archivers-end-costs-the-last-save.md)
+- [Bug 6287: a long message that waits for room keeps its host's other long messages out](6287-a-body-with-no-room-holds-up-its-hosts-others.md) **Open.**
+- [Bug 6288: the launcher kills a filter just as it finishes the model's output](6288-a-filter-is-killed-as-it-finishes.md)
 - [6301: the supervisor's handler enters itself](6301-the-supervisors-handler-enters-itself.md)
 - [6302: a suspended launcher takes a made-up signal](6302-a-suspended-launcher-takes-a-made-up-signal.md)
+- [Bug 6303: a job with no log, whose command is stuck, is never salvaged](6303-a-stuck-job-with-no-log.md) **Open.**
 - [Bug 6321: a salvage before the recovery hides the same doubt](6321-a-salvage-before-the-recovery-hides-the-doubt.md)
 - [Bug 6322: an item costs the square of its readers](6322-an-item-costs-the-square-of-its-readers.md)
 - [Bug 6341: shedding still stops a late consumer, in a job with no memory to spare](6341-shedding-with-no-memory-to-spare.md) **Open.**
+- [Bug 6342: a put stays in one rack just as a host of another joins](6342-a-put-stays-in-one-rack-as-another-joins.md)
+- [Bug 6351: the simulator's judge blames a drop for a death that nobody could know of](6351-a-drop-is-blamed-for-a-death.md)
+- [Bug 6371: a tile inside another rank's object vanishes](6371-a-tile-inside-another-ranks-object.md) **Open.**
+- [Bug 6372: a salvage misses a last `unpublish`, and has no doubt](6372-a-salvage-misses-a-last-removal.md) **Open.**
+- [Bug 6373: a salvage waits 5 s for each last copy on a hung disk](6373-last-copies-on-a-hung-disk.md) **Open.**
+- [Bug 6374: a rank that has written on a silent host looks late](6374-a-rank-on-a-silent-host-looks-late.md) **Open.**
 - [Bug 6381: long messages that wait fill their senders' own store](6381-waiting-bodies-fill-their-senders-store.md) **Open.**

@@ -38,6 +38,12 @@ Two runs of `test_every_promise_holds` objected, both about the same six seconds
 
 Our guess at the second is that one of the dead hosts was the deputy. A deputy holds a message's values, so they would stay until it is expelled, and the judge knows nothing of deputies. If so, ac44cf98 does the same. It has no test yet.
 
+## The second whole run
+
+It was of 5a008021, on a quiet machine. The expected failure of [bug 6374](../bugs/6374-a-rank-on-a-silent-host-looks-late.md) showed its bug, and then failed on a `NotSaved` that its scene did not allow for. That is the right error for a put that has one second and first tries a paused backup. It had passed twenty runs with delayed threads.
+
+A second reader compared the tests that the last fixes had changed, and accepted both changes to the simulator's judges. Three tests had become looser than they need be, and have their checks back. `test_ranks_may_send_over_half_a_store_before_they_receive` no longer shows that a waiting sender clears its own bodies, since the fix of 6264 would rescue it too.
+
 ## Left without a test
 
 These are known, and have no expected failure.

@@ -43,6 +43,8 @@ def test_a_busy_receiver_can_still_put_and_its_senders_wait(start, connect):
     sends = crowd([connect(others[n % 2]) for n in range(16)], root)
     # The store takes four. Moves stop from six on, and the last may begin at five and add four.
     assert len(standstill(sends)) >= 16 - (4 + 5 + 4)
+    # Half of the store, and the body that was granted at just that much.
+    eventually(lambda: root.stats()["hosts"][small.id]["stored_bytes"] < 21 * MB, 60)
     root.put(bytes(8 * MB), timeout=30).drop()
     assert sorted(root.recv(timeout=30).body for _ in sends) == [body(n) for n in range(16)]
     assert [send.result(30) for send in sends] == [None] * 16

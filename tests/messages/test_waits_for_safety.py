@@ -122,6 +122,19 @@ def test_close_tells_of_messages_that_were_lost_just_before_it(hosts, connect, c
     assert capfd.readouterr().err.count(DOUBT) == 1
 
 
+def test_so_does_a_close_straight_after_the_loss(hosts, connect, capfd):
+    """It raises if it learns of the loss only as it waits."""
+    here, there, _ = hosts
+    leave_unsafe(here, sender := connect(here), connect(there))
+    here.kill()
+    try:
+        sender.close()
+        said = capfd.readouterr().err
+    except moorings.Expelled as error:
+        said = str(error)
+    assert DOUBT in said
+
+
 LOSER = """if True:
     import os, signal, sys, time, moorings
     from support.faults import pause
@@ -180,7 +193,7 @@ def test_nor_of_messages_that_had_long_been_safe(hosts, connect, capfd):
     other.send(receiver.id, "tide")
     other.flush(timeout=30)
     # Both are safe now. Nothing shows when the node has said so, which takes two of its looks.
-    time.sleep(3)
+    time.sleep(8)
     here.kill()
     sender.close()
     assert DOUBT not in capfd.readouterr().err

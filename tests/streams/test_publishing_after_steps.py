@@ -84,7 +84,8 @@ def test_publish_waits_for_a_late_rank_and_then_goes_on_with_one_warning(teams, 
 
 
 @pytest.mark.parametrize(
-    "size, slow, publisher, steps", [(1, 0, 0, 1), (2, 0, 0, 1), (2, 1, 0, 2), (3, 2, 1, 1)]
+    "size, slow, publisher, steps",
+    [(1, 0, 0, 1), (2, 0, 0, 1), (2, 1, 0, 2), (3, 2, 1, 1), (2, None, 0, 1)],
 )
 def test_publish_waits_on_for_a_step_that_has_yet_to_reach_its_backup(
     start, connect, capfd, size, slow, publisher, steps
@@ -94,7 +95,8 @@ def test_publish_waits_on_for_a_step_that_has_yet_to_reach_its_backup(
     writers = open_writers([moorings.Team(it, [it.id for it in workers]) for it in workers])
     with paused(nodes[1].pid):
         for step, rank in itertools.product(range(steps), range(size)):
-            writers[rank].write(row(0, step) if rank == slow else {}, step=step, timeout=SECONDS)
+            fields = row(rank, step) if slow is None else row(0, step) if rank == slow else {}
+            writers[rank].write(fields, step=step, timeout=SECONDS)
         with pytest.raises(moorings.Timeout, match="steps to be confirmed"):
             workers[publisher].publish("checkpoint", 0, timeout=7)
     workers[publisher].publish("checkpoint", 0, timeout=SECONDS)
@@ -135,7 +137,8 @@ def test_publish_waits_on_for_a_rank_that_has_written_on_a_silent_host(start, co
         for writer in writers:
             writer.write({}, step=0, timeout=SECONDS)
         for _ in range(60):
-            with contextlib.suppress(moorings.Timeout, moorings.Unavailable):
+            # Once it has given up on the step, its own put may try the silent host first.
+            with contextlib.suppress(moorings.Timeout, moorings.Unavailable, moorings.NotSaved):
                 workers[0].publish("checkpoint", 0, timeout=1)
             if "publishing ahead" in capfd.readouterr().err:
                 raise WrongAnswer("it gave up on a step that every rank had written")

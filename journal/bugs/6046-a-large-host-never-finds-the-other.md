@@ -13,3 +13,5 @@
 **What is left.** Among over 33 hosts of one size, the few that have room may not be among those asked. With `--copies 3` only one of the backups is chosen by its room.
 
 **Test.** `a_put_finds_the_only_other_host_that_has_room_for_it`, in `testing/sim/tests/layouts/filling.rs`.
+
+**Still open.** On 5b1ad413, beside seven other scenes on cores of their own, the finder's scene failed again: both puts raised `StoreFull`. It had passed when the fix was made. The cause is not known, and it has no expected failure yet.

@@ -17,3 +17,5 @@
 **Left.** The first 4 MiB for each peer still go in at once. In the finder's scene the put begins just behind those, and takes 18 s, and the `publish` 20 s. On a link of under about 4 Mbit/s, or with more peers, that one burst could still outlast a call.
 
 **Test.** `a_slow_link_keeps_under_a_second_of_mail_and_stays_busy` in `crates/protocol/tests/hosts/links.rs`.
+
+**Still open.** On 5b1ad413 the finder's scene failed again: the put took 15.5 s, and the `publish` raised `Unavailable` after 60 s. It has no expected failure yet.

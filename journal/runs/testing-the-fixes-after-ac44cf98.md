@@ -44,6 +44,9 @@ It was of 5a008021, on a quiet machine. The expected failure of [bug 6374](../bu
 
 A second reader compared the tests that the last fixes had changed, and accepted both changes to the simulator's judges. Three tests had become looser than they need be, and have their checks back. `test_ranks_may_send_over_half_a_store_before_they_receive` no longer shows that a waiting sender clears its own bodies, since the fix of 6264 would rescue it too.
 
+Everything else in that run passed, the checker's runs included. On 5b1ad413, which changes only tests, the 256 new cases that are not heavy then passed seven to nine times each, 44 at a time.
+Of the finders' own scenes of the 108 bugs that we had called fixed, 106 passed. Those of [6046](../bugs/6046-a-large-host-never-finds-the-other.md) and [6163](../bugs/6163-calls-fail-behind-short-messages.md) failed, so those are open.
+
 ## Left without a test
 
 These are known, and have no expected failure.

@@ -55,9 +55,10 @@ def test_the_phases_of_an_exchange_add_up_to_its_wait():
     assert all(row["p50"] > 0 for row in phases.values())
 
 
-def test_bound_times_every_rank_and_step_in_each_way():
+def test_bound_times_every_exchange_and_step_in_each_way():
     result = result_of(launch("bound --workers 4 --duration 0.3 --warm-up 0.05"))
-    assert [row["count"] for row in result["exchange_ms"].values()] == [4 * 6] * 3
+    # Each of two turns has a full step, one in which a quarter exchange, and another full one.
+    assert [row["count"] for row in result["exchange_ms"].values()] == [4 * 4 + 2] * 3
     assert [row["count"] for row in result["lost_ms"].values()] == [6] * 4
 
 

@@ -1,7 +1,4 @@
-"""The ways in which the ranks of `bound` exchange: not at all, over sockets, or through the store.
-
-Rank `i` is on host `i % hosts`, so the next rank is on the next host. It is the consumer.
-"""
+"""How the ranks of `bound` exchange: not at all, over sockets, or through the store."""
 
 import mmap
 import random
@@ -9,24 +6,30 @@ import select
 import socket
 from collections import deque
 from collections.abc import Sequence
+from time import monotonic
 
 import numpy as np
 
 import moorings
 
+from .bound_steps import Part, Pattern
 from .floor import dial, listen
 from .payload import KB, Payload
 from .player import BATCH, PATIENCE_S
 
 HANDLES = 400  # That each rank starts with, to hand on.
+LEGS = "saved", "has the handle", "fetched"
 
 
 class NoExchange:
+    def __init__(self) -> None:
+        self.legs = [np.nan] * len(LEGS)  # When each last ended.
+
     def begin(self) -> None:
         """Comes before a turn's steps."""
 
-    def exchange(self, offsets: list[int]) -> None:
-        """Gives this rank's value to the next rank, and checks that of the one before."""
+    def exchange(self, part: Part) -> None:
+        """Gives this rank's value to its consumer, and checks the one that it is given."""
 
     def between_slices(self) -> None:
         """Comes after each slice of computing."""
@@ -39,36 +42,45 @@ Way = NoExchange
 
 
 class OverSockets(Way):
-    """One copy, a transfer to a backup that answers, and then one to the consumer, unasked."""
+    """One copy, a transfer to a backup that answers, and then one to the consumer, unasked.
 
-    def __init__(self, rank: int, ranks: int, payload: Payload, size: int, ip: str) -> None:
-        self.rank, self.ranks, self.payload, self.size = rank, ranks, payload, size
+    A rank's backup is always the next rank, which is on the next host.
+    """
+
+    def __init__(self, rank: int, payload: Payload, size: int, ip: str) -> None:
+        super().__init__()
+        self.rank, self.payload, self.size = rank, payload, size
         self.listener = listen(ip)
         self.address = self.listener.getsockname()
         pages = np.frombuffer(mmap.mmap(-1, 3 * size, mmap.MAP_PRIVATE), np.uint8)
         pages[:] = 1
         self.own, self.kept, self.fetched = pages.reshape(3, size)
 
-    def connect(self, addresses: Sequence) -> None:
-        self.consumer, self.backup = (dial(addresses[(self.rank + n) % self.ranks]) for n in (1, 2))
-        self.consumer.sendall(b"c")
-        self.backup.sendall(b"b")
+    def connect(self, addresses: Sequence, patterns: list[Pattern]) -> None:
+        peers = [*(pattern[self.rank] for pattern in patterns), (self.rank + 1) % len(addresses)]
+        onward = [dial(addresses[peer]) for peer in peers]
+        for greeting, line in enumerate(onward):
+            line.sendall(bytes([greeting]))
         with self.listener:
-            callers = [self.listener.accept()[0] for _ in range(2)]
-        by_greeting = {line.recv(1): line for line in callers}
-        self.producer, self.owner = by_greeting[b"c"], by_greeting[b"b"]
+            callers = [self.listener.accept()[0] for _ in peers]
+        *self.consumers, self.backup = onward
+        *self.producers, self.owner = sorted(callers, key=lambda line: line.recv(1))
 
-    def exchange(self, offsets: list[int]) -> None:
-        self.own[:] = self.payload.array(offsets[self.rank], self.size)
+    def exchange(self, part: Part) -> None:
         answer = memoryview(bytearray(1))
         read, write = select.POLLIN, select.POLLOUT
-        saving = [(self.backup, write, self.own.data), (self.backup, read, answer)]
-        _transfer(
-            deque([*saving, (self.consumer, write, self.own.data)]),
-            deque([(self.owner, read, self.kept.data), (self.owner, write, answer)]),
-            deque([(self.producer, read, self.fetched.data)]),
-        )
-        self.payload.check(self.fetched, offsets[self.rank - 1], self.size)
+        series = []
+        if part.gives is not None:
+            self.own[:] = self.payload.array(part.gives, self.size)
+            saving = [(self.backup, write, self.own.data), (self.backup, read, answer)]
+            series.append([*saving, (self.consumers[part.pattern], write, self.own.data)])
+        if part.backs_up:
+            series.append([(self.owner, read, self.kept.data), (self.owner, write, answer)])
+        if part.takes is not None:
+            series.append([(self.producers[part.pattern], read, self.fetched.data)])
+        _transfer(*map(deque, series))
+        if part.takes is not None:
+            self.payload.check(self.fetched, part.takes, self.size)
 
 
 def _transfer(*series: deque[tuple[socket.socket, int, memoryview]]) -> None:
@@ -100,8 +112,8 @@ class ThroughTheStore(Way):
         size: int,
         handoffs_a_slice: float,
     ) -> None:
-        self.rank, self.worker, self.payload, self.size = rank, worker, payload, size
-        self.consumer = ids[(rank + 1) % len(ids)]
+        super().__init__()
+        self.worker, self.ids, self.payload, self.size = worker, ids, payload, size
         self.elsewhere = [to for other, to in enumerate(ids) if (other - rank) % hosts]
         self.handoffs_a_slice, self.due = handoffs_a_slice, random.random()
         self.held: deque[moorings.Handle] = deque()
@@ -120,14 +132,21 @@ class ThroughTheStore(Way):
                 handle, is_timed = message.body
                 (self.arrived if is_timed else self.held).append(handle)
 
-    def exchange(self, offsets: list[int]) -> None:
-        array = self.payload.array(offsets[self.rank], self.size)
-        with self.worker.put(array, timeout=PATIENCE_S) as handle:
-            self.worker.send(self.consumer, (handle, True))
-        while not self.arrived:
-            self.receive(PATIENCE_S)
-        with self.arrived.popleft() as handle:
-            self.payload.check(handle.fetch(timeout=PATIENCE_S), offsets[self.rank - 1], self.size)
+    def exchange(self, part: Part) -> None:
+        legs = self.legs = [np.nan] * len(LEGS)
+        if part.gives is not None:
+            array = self.payload.array(part.gives, self.size)
+            with self.worker.put(array, timeout=PATIENCE_S) as handle:
+                legs[0] = monotonic()
+                self.worker.send(self.ids[part.consumer], (handle, True))
+        if part.takes is not None:
+            while not self.arrived:
+                self.receive(PATIENCE_S)
+            legs[1] = monotonic()
+            with self.arrived.popleft() as handle:
+                array = handle.fetch(timeout=PATIENCE_S)
+                legs[2] = monotonic()
+                self.payload.check(array, part.takes, self.size)
 
     def between_slices(self) -> None:
         self.due += self.handoffs_a_slice

@@ -271,6 +271,22 @@ fn sources_can_be_replaced() {
 }
 
 #[test_fork::test]
+fn a_source_that_has_been_asked_keeps_its_turn_when_another_is_listed() {
+    let ([puller, first, second], id, bytes) = three_hosts(5 * MIB);
+    let proxy = Proxy::on_replies(first.peer(), Lane::default());
+    proxy.hold();
+    let began = Instant::now();
+    let pull = puller.pull(id, 0, bytes.len(), std::slice::from_ref(&proxy.peer));
+    pull.set_sources(vec![proxy.peer.clone(), second.peer()]);
+    puller.expect_bytes(pull, &bytes);
+    assert!(
+        began.elapsed() >= Duration::from_millis(250),
+        "a long pull waits so long for each source"
+    );
+    proxy.release();
+}
+
+#[test_fork::test]
 fn a_very_large_value_comes_on_several_connections_and_only_a_broken_stripe_comes_again() {
     let len = 130 * MIB + 3;
     let ([puller, source, _], id, bytes) = three_hosts(len);

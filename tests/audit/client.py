@@ -495,7 +495,7 @@ class Life:
         for item in self.leftovers():
             with contextlib.suppress(moorings.Error):
                 self.hand_on([item])
-        with self.call("close"):
+        with contextlib.suppress(moorings.Error), self.call("close"):
             self.worker.close()
 
     def haunt(self, successor):

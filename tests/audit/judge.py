@@ -126,6 +126,8 @@ class Judge:
 
     def errors(self):
         history = self.history
+        for close in (close for close in self.of["close"] if close.error):
+            self.demand("errors have causes", self.explains_unsafe_mail(close), close)
         for call in self.calls:
             limit = GRACE if call.op in TICKET_CALLS + NAME_CALLS else TIMEOUT + 1
             if (made := history.tickets.get(call.ticket)) and made.kind == "pickle":
@@ -226,6 +228,11 @@ class Judge:
             case "HandleExpired":
                 return call.op == "loads" and self.has_ended(made, call)
         return call.error in WAITS and self.explains_wait(call)
+
+    def explains_unsafe_mail(self, close):
+        history = self.history
+        is_apart = any(history.is_apart(close, worker) for worker in history.workers)
+        return close.error in ("Timeout", "Expelled") and (history.own_trouble(close) or is_apart)
 
     def has_ended(self, made, load):
         history = self.history

@@ -37,6 +37,10 @@ def failing(op, error):
     return lambda events: last(events, op).update(error=error)
 
 
+def failed_close(events):
+    events.append(record.Event(**last(events, "fetch") | {"op": "close", "error": "Timeout"}))
+
+
 def expired_at_its_only_load(events):
     uses = [event.ticket for event in events if event.op in ("loads", "cancel")]
     plain = {e.ticket for e in events if e.op == "dumps" and e.kind == "open" and not e.ttl}
@@ -125,6 +129,7 @@ DOCTORINGS = [
     (no_repair, "repaired on time"),
     (no_repair_of_damage, "repaired on time"),
     (failing("put", "StoreFull"), "errors have causes"),
+    (failed_close, "errors have causes"),
     (no_repair_from_a_sound_keeper, "repaired on time"),
 ]
 

@@ -106,6 +106,16 @@ def test_a_listed_name_may_be_lost_only_with_its_own_backup(violations, backup, 
     assert found == ["lookup ValueLost"] * (not is_explained)
 
 
+@pytest.mark.parametrize(
+    ("error", "paused", "is_explained"),
+    [("Timeout", 1, True), ("Timeout", 2, False), ("Refused", 1, False)],
+)
+def test_a_close_may_fail_only_while_a_receiver_is_silent(violations, error, paused, is_explained):
+    events = [*put(1), [25, "fail", "close", [["w1", 7]], 20, error, ""]]
+    found = violations({0: events}, [Fault("pause-host", 19, 27, [paused])])
+    assert found == [f"close {error}"] * (not is_explained)
+
+
 def test_a_name_whose_worker_has_gone_explains_no_wait_of_a_flush(violations):
     events = [*put(1), [60, "fail", "flush", [[1, 7]], 50, "Timeout", ""]]
     assert violations({0: events}, [killed(1)]) == ["flush Timeout"]

@@ -216,11 +216,11 @@ class Causes:
             return self.explains_fetch(failure)
         if failure.call == "flush" and error == "PeerGone":
             return self.blame_a_receiver(failure, set())
-        if failure.call == "flush":
+        if failure.call == "flush" or (failure.call, error) == ("close", "Timeout"):
             return any(self.explains_send(failure, receiver) for receiver, _ in failure.subject)
         if failure.call in ("send", "greet"):
             return any(self.explains_send(failure, receiver) for receiver in failure.subject)
-        return failure.call != "recv" and self.explains_ticket(failure)
+        return failure.call not in ("recv", "close") and self.explains_ticket(failure)
 
     def log_silent(self, failure: Failure) -> bool:
         """A node that hasn't heard the log for that long can't know that it is a member."""

@@ -298,12 +298,24 @@ class Client:
         self.log("void", sender, key, errors)
         handle.drop()
 
+    def close(self) -> None:
+        """It fails if messages are not known to be safe, but the worker is closed even then."""
+        began, (_, _, receivers) = self.log.stamp(), self.unflushed()
+        try:
+            self.worker.close()
+        except moorings.Error as error:
+            self.log("fail", "close", receivers, began, type(error).__name__, str(error))
+
+    def unflushed(self) -> tuple[dict, set, list]:
+        """The counts of messages by id, those of greetings by name, and both together."""
+        waiting = {peer: n for peer, n in self.sent.items() if n > self.flushed[peer]}
+        greeted = self.greeted.copy().items() - self.greetings_flushed
+        return waiting, greeted, [*waiting.items(), *greeted]
+
     def flush(self) -> None:
         """Each receiver that has gone may fail it once, and then it must wait for the others."""
         for attempt in itertools.count():
-            waiting = {peer: n for peer, n in self.sent.items() if n > self.flushed[peer]}
-            greeted = self.greeted.copy().items() - self.greetings_flushed
-            receivers = [*waiting.items(), *greeted]
+            waiting, greeted, receivers = self.unflushed()
             if self.call("flush", receivers, self.worker.flush) is not FAILED:
                 self.log("sent", waiting, True)
                 self.flushed = self.sent.copy()

@@ -184,7 +184,7 @@ class Life:
         self.log("sent", self.client.sent, False)
         self.log("leaving", self.client.heard, final)
         self.over.set()
-        self.client.worker.close()
+        self.client.close()
         self.log("left")
         self.forget_memory()
         raise Left

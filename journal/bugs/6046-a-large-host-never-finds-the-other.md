@@ -14,4 +14,8 @@
 
 **Test.** `a_put_finds_the_only_other_host_that_has_room_for_it`, in `testing/sim/tests/layouts/filling.rs`.
 
-**Still open.** On 5b1ad413, beside seven other scenes on cores of their own, the finder's scene failed again: both puts raised `StoreFull`. It had passed when the fix was made. The cause is not known, and it has no expected failure yet.
+**It failed again.** On 5b1ad413 both puts of the finder's scene raised `StoreFull`, in three runs of three. Either put alone was saved in 0.4 s, which is all that the test above tries.
+While both waited, `stats` showed 24 values of 2.5 GB in 200 MiB of memory. A put has an attempt in each group that it has tried. They share its bytes, but the host's count of what it keeps had them once for each. So each large host answered the other that it could keep nothing more.
+
+**The second fix.** The room that a host tells of, to a put, a repair, a move or a drain, counts a put once. The finder's scene then passed three runs of three. The test is `the_only_two_hosts_that_have_room_find_each_other_at_once`, beside the first.
+Two uses still count each attempt, since they are asked for every message or value, and the correction goes through all open puts: whether a host is half full, and whether a repair may keep a copy that has already been fetched.

@@ -78,7 +78,7 @@ impl Node {
     pub fn room_to_keep(&self, disk_bytes: u64) -> u64 {
         let settings = self.cx.settings();
         let capacity = settings.capacity.min(settings.store_bytes.saturating_add(disk_bytes));
-        capacity.saturating_sub(self.copies.kept_bytes())
+        capacity.saturating_sub(self.room_of_kept_copies())
     }
 
     pub fn open_tickets<'a>(

@@ -85,11 +85,15 @@ impl Node {
         self.cx.tell(asker, Message::Room(self.occupancy()));
     }
 
+    pub(super) fn room_of_kept_copies(&self) -> u64 {
+        self.copies.kept_bytes().saturating_sub(self.puts.bytes_counted_again())
+    }
+
     fn occupancy(&self) -> Occupancy {
         let settings = self.cx.settings();
         Occupancy {
             unused_bytes: self.unused_bytes,
-            keepable_bytes: settings.capacity.saturating_sub(self.copies.kept_bytes()),
+            keepable_bytes: settings.capacity.saturating_sub(self.room_of_kept_copies()),
             kept_bytes: self.keeper.bytes_as_keeper(&self.cx),
             store_bytes: settings.capacity.min(settings.store_bytes),
         }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use moorings_protocol::{
-    CallId, Settings,
+    CallId, Event, Outcome, Settings,
     admission::{PutKind, PutRequest},
 };
+use moorings_sim::cluster::Notice;
 use rayon::prelude::*;
 
 use crate::{
@@ -205,6 +206,25 @@ fn a_put_finds_the_only_other_host_that_has_room_for_it() {
         let mut scene = Scene::new(0, Settings::default(), &memories, 0);
         scene.boot(0..30);
         assert!(scene.put(0, 25 * MB, None, seconds(20)), "host {other} was not found");
+    }
+}
+
+/// Bug 6046 again. Each host's put has an attempt in every group by the time that the other asks for its room.
+#[test]
+fn the_only_two_hosts_that_have_room_find_each_other_at_once() {
+    for other in [1, 9, 20, 29] {
+        let mut memories = [given(16 * MB); 30];
+        (memories[0], memories[other]) = (given(CAPACITY), given(CAPACITY));
+        let mut scene = Scene::new(0, Settings::default(), &memories, 0);
+        scene.boot(0..30);
+        for machine in [0, other] {
+            scene.begin_put(machine, 25 * MB, None, Duration::ZERO).expect("its host is empty");
+        }
+        scene.wait(seconds(20));
+        let is_saved = |it: &&Notice| {
+            matches!(it, Notice::ForWorker(Event::Done { result: Ok(Outcome::Handle(_)), .. }, _))
+        };
+        assert_eq!(scene.cluster.notices.iter().filter(is_saved).count(), 2, "with host {other}");
     }
 }
 

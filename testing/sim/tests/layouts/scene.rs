@@ -51,8 +51,14 @@ impl Scene {
         }
     }
 
-    /// Says whether it was saved in that time.
-    pub fn put(&mut self, machine: usize, size: u64, aim: Option<usize>, time: Duration) -> bool {
+    /// Gives nothing if its own host had no room in that time.
+    pub fn begin_put(
+        &mut self,
+        machine: usize,
+        size: u64,
+        aim: Option<usize>,
+        time: Duration,
+    ) -> Option<(WorkerId, CallId)> {
         let cluster = &mut self.cluster;
         let worker = *self.workers.entry(machine).or_insert_with(|| cluster.add_worker(machine));
         self.calls += 1;
@@ -61,13 +67,20 @@ impl Scene {
         while !self.cluster.take_room(machine, request) {
             if self.cluster.now >= since + time {
                 self.cluster.give_up_on_room(machine);
-                return false;
+                return None;
             }
             self.wait(LOOK_EVERY);
         }
         let to = Vec::from_iter(aim.map(|machine| self.node(machine)));
         self.cluster.write_draft(machine, worker, call, Tag(self.calls));
         self.cluster.call(machine, |node| node.put_to(worker, call, size, &to)).unwrap();
+        Some((worker, call))
+    }
+
+    /// Says whether it was saved in that time.
+    pub fn put(&mut self, machine: usize, size: u64, aim: Option<usize>, time: Duration) -> bool {
+        let since = self.cluster.now;
+        let Some((worker, call)) = self.begin_put(machine, size, aim, time) else { return false };
         loop {
             let result = self.cluster.notices.drain(..).find_map(|notice| match notice {
                 Notice::ForWorker(Event::Done { result, .. }, _) => Some(result),

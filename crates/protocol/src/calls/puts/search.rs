@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use super::Puts;
+use super::{Put, Puts};
 use crate::{Health, Message, NodeId, Occupancy, context::Context, placement::choosing::scramble};
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
@@ -45,6 +45,13 @@ impl Puts {
         if is_wanted && self.least_refused(cx).is_some_and(|size| size <= bytes) {
             self.aims.learn(cx, from);
         }
+    }
+
+    /// What a count of this host's copies has too much, since all the attempts of a put share its bytes.
+    pub fn bytes_counted_again(&self) -> u64 {
+        let again =
+            |put: &Put| put.size.saturating_mul(put.attempts.len().saturating_sub(1) as u64);
+        self.puts.values().map(again).fold(0, u64::saturating_add)
     }
 
     /// The size of the smallest put that has tried every group, and waits only for room.

@@ -1,54 +1,108 @@
-//! Sending a long array from the store's own pages, with no copy. See journal/decisions/lent-pages.md.
+//! Which pages a connection has lent to its socket, and when they come back.
+//! See journal/decisions/lent-pages.md and lending-short-values.md beside it.
 //!
-//! Invariant: a reply's loan is ended only once no packet that refers to its pages can be left anywhere. The
-//! puller's receipt says that of the sockets. A packet that was sent again for nothing could still be in this
-//! host's queue for the network, unless a later one has arrived. On loopback only the puller's kernel gets such
-//! a packet, and throws it away. Any other loan is dropped, and the store then never reuses those pages.
+//! Nobody waits for a receipt. The [store](moorings_shm::store::PageLoan) bounds what a late one costs.
+//!
+//! Invariant: a loan is ended only once no packet that refers to its pages can be left anywhere. The puller's
+//! receipt says that of the sockets. A packet that was sent again for nothing could still be in this host's
+//! queue for the network, unless a later one has arrived. So a receipt is *spoilt* if anything was sent again
+//! since just before its last piece. On loopback only the puller's kernel gets such a packet, and throws it
+//! away. Any other loan is dropped, and the store then never reuses those pages.
 
-use std::{io, ops::Range};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use moorings_shm::store::{PageLoan, Prefix};
 
-use crate::{
-    channel::Channel,
-    socket::{STALL_LIMIT, within},
-    wire::Receipt,
-};
+/// Of values that wait for a better receipt than the spoilt ones that they have had.
+const MOST_BYTES_AT_STAKE: u64 = 4 << 20;
+/// Beyond that, a connection copies for this long, since fresh pages cost more than a copy.
+const REST: Duration = Duration::from_secs(30);
+/// As many as a bundle has.
+const MOST_LOANS: usize = 256;
 
-/// Of one reply.
+/// How many segments the connection has sent again, of those that could leave the machine, if that is known.
+pub type Resent = Option<u32>;
+
 #[derive(Default)]
 pub struct Lending {
-    loan: Option<PageLoan>,
-    /// Before the reply's last bytes were sent.
-    segments_resent: Option<u32>,
+    /// The oldest first.
+    loans: VecDeque<Loan>,
+    /// How many have been lent.
+    pieces: u64,
+    rests_until: Option<Instant>,
+}
+
+struct Loan {
+    pages: PageLoan,
+    whole_len: u64,
+    /// Counted from 1, among all that the connection has lent.
+    last_piece: u64,
+    resent_before_it: Resent,
 }
 
 impl Lending {
-    /// The value must be [able to lend](Prefix::can_lend) these bytes.
-    pub async fn send(
-        &mut self,
-        channel: &mut Channel,
-        value: &Prefix,
-        bytes: Range<usize>,
-    ) -> io::Result<()> {
-        let loan = self.loan.get_or_insert_with(|| value.lend_pages());
-        channel.lend_piece(loan.place_of(bytes.start), bytes.len()).await
+    pub fn is_willing(&self) -> bool {
+        self.loans.len() < MOST_LOANS && self.rests_until.is_none_or(|end| end <= Instant::now())
     }
 
-    /// Just before the last bytes of the reply go.
-    pub fn note_last_send(&mut self, channel: &Channel) {
-        self.segments_resent = channel.segments_resent();
+    /// Just before a piece of that value is given to the socket.
+    pub fn lend_piece(&mut self, value: &Prefix, resent_before_it: Resent) -> &PageLoan {
+        self.pieces += 1;
+        let is_same = self.loans.back().is_some_and(|loan| loan.pages.is_of(value));
+        let earlier = if is_same { self.loans.pop_back() } else { None };
+        let pages = earlier.map_or_else(|| value.lend_pages(), |loan| loan.pages);
+        let (whole_len, last_piece) = (value.whole_len(), self.pieces);
+        self.loans.push_back(Loan { pages, whole_len, last_piece, resent_before_it });
+        &self.loans[self.loans.len() - 1].pages
     }
 
-    pub async fn await_receipt(self, channel: &mut Channel) -> io::Result<()> {
-        let Some(loan) = self.loan else { return Ok(()) };
-        let Receipt = within(STALL_LIMIT, channel.receive()).await?;
-        let now = channel.segments_resent();
-        // A busy puller often makes TCP send its last segment twice, and fresh pages cost more than a copy.
-        channel.lends = (now.is_some() && now == self.segments_resent) || channel.is_loopback();
-        if channel.lends {
-            loan.end();
+    /// The other end has read this many lent pieces since the connection began.
+    pub fn note_receipt(&mut self, pieces: u64, resent: Resent) {
+        let count = self.loans.partition_point(|loan| loan.last_piece <= pieces);
+        let Some(last) = self.loans.range(..count).next_back() else { return };
+        if resent.is_some() && resent == last.resent_before_it {
+            self.loans.drain(..count).for_each(|loan| loan.pages.end());
+        } else if self.loans.range(..count).map(|it| it.whole_len).sum::<u64>()
+            > MOST_BYTES_AT_STAKE
+        {
+            self.loans.drain(..count);
+            self.rests_until = Some(Instant::now() + REST);
         }
-        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moorings_shm::{Room, Store};
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// Lends two pieces of a value, and frees it.
+    fn send(lending: &mut Lending, store: &Store, resent: Resent) {
+        let value = store.allocate(MIB, Room::Saved).unwrap().freeze().prefix(MIB);
+        (0..2).for_each(|_| _ = lending.lend_piece(&value, resent));
+    }
+
+    #[test]
+    fn a_receipt_ends_the_loans_that_it_covers_unless_a_packet_may_be_left() {
+        let (mut lending, store) = (Lending::default(), Store::new(16 * MIB).unwrap());
+        let mut loans_after = |sends, resent_before, (pieces, resent)| {
+            (0..sends).for_each(|_| send(&mut lending, &store, resent_before));
+            lending.note_receipt(pieces, resent);
+            (lending.loans.len(), lending.is_willing())
+        };
+        assert_eq!(loans_after(2, Some(0), (1, Some(0))), (2, true));
+        assert_eq!(loans_after(0, Some(0), (3, Some(0))), (1, true));
+        assert_eq!(loans_after(0, Some(0), (4, Some(1))), (1, true));
+        assert_eq!(loans_after(1, None, (6, None)), (2, true));
+        // A later piece has arrived, so nothing earlier is left in the queue.
+        assert_eq!(loans_after(1, Some(1), (8, Some(1))), (0, true));
+        assert_eq!(loans_after(4, Some(1), (16, Some(2))), (4, true));
+        assert_eq!(loans_after(1, Some(2), (18, Some(3))), (0, false));
     }
 }

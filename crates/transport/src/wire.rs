@@ -88,10 +88,6 @@ pub enum Reply {
     },
 }
 
-/// From the puller, once it has read to the end of a reply of which some was [lent](crate::lending).
-#[derive(Serialize, Deserialize)]
-pub struct Receipt;
-
 /// Goes before each piece.
 #[derive(Serialize, Deserialize)]
 pub enum Next {

@@ -13,7 +13,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Room, Store};
+use super::{
+    Room, Store,
+    loan::{Debt, Loans},
+};
 use crate::sums::{GUARDED_BYTES, Kept, PIECE_BYTES};
 
 pub(super) struct Lease {
@@ -26,8 +29,7 @@ pub(super) struct Lease {
     sums: OnceLock<Box<Kept>>,
     fence: OnceLock<Fence>,
     is_allowed_in_clear: AtomicBool,
-    /// Each [`PageLoan`](super::PageLoan) that has not been ended, dropped ones included.
-    pub loans: AtomicU64,
+    pub loans: OnceLock<Arc<Loans>>,
 }
 
 impl Lease {
@@ -38,7 +40,8 @@ impl Lease {
 
     fn fence(&self) -> Option<Fence> {
         let pages = self.store.shared().lock().space_map.own_pages(self.offset, self.len)?;
-        let new = || Fence(Arc::new(FencedPages { store: self.store.clone(), pages }));
+        let (store, is_lent) = (self.store.clone(), false.into());
+        let new = || Fence(Arc::new(FencedPages { store, pages, is_lent }));
         Some(self.fence.get_or_init(new).clone())
     }
 
@@ -49,10 +52,10 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        if *self.loans.get_mut() > 0 {
+        if let Some(loans) = self.loans.take().filter(|loans| !loans.are_all_ended()) {
             self.fence();
-        }
-        if let Some(fence) = self.fence.take() {
+            loans.inherit(self.fence.take().expect("what is lent has pages of its own"));
+        } else if let Some(fence) = self.fence.take() {
             self.store.shared().clear_soon(fence);
         } else if self.len > 0 && self.is_draft {
             self.store.shared().release_draft(self.offset, self.len);
@@ -69,17 +72,31 @@ pub struct Fence(Arc<FencedPages>);
 struct FencedPages {
     store: Store,
     pages: Range<u64>,
+    /// A socket may still refer to them.
+    is_lent: AtomicBool,
 }
 
 impl Fence {
     pub(super) fn pages(&self) -> Range<u64> {
         self.0.pages.clone()
     }
+
+    pub(super) fn note_lent(&self) {
+        self.0.is_lent.store(true, Relaxed);
+    }
+
+    pub(super) fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 impl Drop for FencedPages {
     fn drop(&mut self) {
-        self.store.shared().unfence(self.pages.clone());
+        let (shared, pages) = (self.store.shared(), self.pages.clone());
+        match *self.is_lent.get_mut() {
+            true => shared.note_debt(Duration::ZERO, pages.start, Debt::Pages(pages)),
+            false => shared.unfence(pages),
+        }
     }
 }
 
@@ -157,7 +174,7 @@ impl BlobMut {
             sums: OnceLock::new(),
             fence: OnceLock::new(),
             is_allowed_in_clear: false.into(),
-            loans: 0.into(),
+            loans: OnceLock::new(),
         }))
     }
 

@@ -90,6 +90,7 @@ struct State {
     space_map: SpaceMap,
     /// Fenced stretches that nothing refers to any more, whose memory is still to be given back.
     to_clear: Vec<Fence>,
+    debts: loan::Debts,
     /// The reclaimer is waiting with no timer.
     dormant: bool,
     refused: bool,
@@ -127,6 +128,7 @@ impl Store {
             state: Mutex::new(State {
                 space_map,
                 to_clear: Vec::new(),
+                debts: loan::Debts::new(),
                 dormant: false,
                 refused: false,
                 on_release: None,
@@ -304,6 +306,11 @@ impl Shared {
                 drop(state);
                 self.clear(fence);
                 state = self.lock();
+            } else if let Some(due) = state.debts.first_entry().filter(|it| it.key().0 <= now) {
+                let debt = due.remove();
+                drop(state);
+                self.collect(debt);
+                state = self.lock();
             } else if let Some(pages) = state.space_map.begin_warming() {
                 drop(state);
                 self.file.warm(&pages, &mut allowance);
@@ -327,7 +334,7 @@ impl Shared {
                 self.file.make_huge(&pages, &mut for_promotion);
                 state = self.lock();
                 state.space_map.promotion.finish();
-            } else if state.space_map.needs_sweeping() {
+            } else if state.space_map.needs_sweeping() || !state.debts.is_empty() {
                 let until = if is_worth_a_look { next_sweep.min(next_look) } else { next_sweep };
                 state = self.wake_reclaimer.wait_timeout(state, until - now).expect(POISONED).0;
             } else {

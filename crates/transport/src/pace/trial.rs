@@ -282,11 +282,11 @@ pub async fn time_arrival(
         let (mut connection, _) =
             pool.clone().request(shared, membership, &peer, zeros, Lane::Short).await?;
         for _ in 0..TRIAL_BYTES / MOST_PIECE_BYTES as u64 {
-            let Next::Piece(Piece { len, .. }) = connection.channel.receive().await? else {
+            let Next::Piece(piece) = connection.channel.receive().await? else {
                 return Err(wire::garbled("zeros were not ready"));
             };
-            connection.channel.skip_piece(len as usize).await?;
-            connection.count_received(len.into());
+            connection.channel.skip_piece(piece).await?;
+            connection.count_received(piece.len.into());
         }
         connection.recycle();
         io::Result::Ok(())

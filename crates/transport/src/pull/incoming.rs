@@ -77,7 +77,6 @@ impl Incoming {
         self.heard_at = Instant::now();
         let counted = if is_whole { len.into() } else { 0 };
         self.connection.count_received(counted);
-        self.connection.owes_receipt |= matches!(cover, Cover::Lent(_));
         self.stopwatch.iter_mut().for_each(|stopwatch| stopwatch.count(counted));
         if !is_whole {
             return Ok(false);

@@ -1,10 +1,13 @@
-//! Long arrays, whose pages are lent to the socket.
+//! Arrays, whose pages are lent to the socket.
 
 use std::{collections::HashSet, sync::atomic::Ordering::SeqCst};
 
+use moorings_shm::{Blob, Room};
+use moorings_types::ValueId;
+
 use crate::{
     harness::*,
-    proxy::{Lane, Proxy},
+    proxy::{FRAME_BYTES, Lane, Proxy, handshake_bytes},
 };
 
 const LEN: usize = 8 * MIB;
@@ -20,7 +23,7 @@ fn pages_that_a_paused_puller_has_yet_to_read_never_carry_another_value() {
         let proxy = Proxy::on_replies(source.peer(), hold);
         let ((id, bytes), (_, secret)) = (value(1, len), value(2, len));
         let place = {
-            let mut room = source.store.allocate(len as u64, moorings_shm::Room::Saved).unwrap();
+            let mut room = source.store.allocate(len as u64, Room::Saved).unwrap();
             room.prefaulter().prefault(0..len as u64);
             room.as_mut_slice().copy_from_slice(&bytes);
             let blob = room.freeze();
@@ -63,4 +66,63 @@ fn pages_stay_warm_after_a_receipt() {
         source.store.resident_bytes() >= LEN as u64
     };
     assert!((1..50).any(stays_warm));
+}
+
+/// Puts a short array where it shares a huge page, if the kernel can make one, and gives its neighbour.
+fn publish_beside_another(source: &Host, id: ValueId, bytes: &[u8]) -> Blob {
+    let huge = 2 * MIB as u64;
+    source.store.allocate(huge, Room::Saved).unwrap().prefaulter().prefault(0..huge);
+    source.publish(id, bytes);
+    source.blob(&[7; MIB])
+}
+
+#[test_fork::test]
+fn a_paused_puller_keeps_no_room_of_a_short_array_and_gets_no_other_value_from_it() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let hold = Lane { counts_by_connection: true, holds_each: true, ..Lane::recorded() };
+    hold.hold_at.store(32 << 10, SeqCst);
+    let proxy = Proxy::on_replies(source.peer(), hold);
+    let ((id, bytes), (_, secret)) = (value(1, MIB), value(2, MIB));
+    let neighbour = publish_beside_another(&source, id, &bytes);
+    let _pull = puller.pull(id, 0, MIB, std::slice::from_ref(&proxy.peer));
+    eventually(|| proxy.replies.held.load(SeqCst) > 0);
+
+    source.transport.withdraw(id);
+    eventually(|| source.store.usage().used == MIB as u64);
+    let _successors = [(); 8].map(|()| source.blob(&secret));
+
+    proxy.release();
+    let recording = proxy.replies.recording.as_ref().unwrap();
+    eventually(|| {
+        recording.lock().unwrap().len() >= MIB / 2 || proxy.replies.ended.load(SeqCst) > 0
+    });
+    let words = HashSet::<_>::from_iter(secret.chunks(4096).map(|page| &page[..16]));
+    assert!(!proxy.replies.take_recording().windows(16).any(|run| words.contains(run)));
+    assert!(neighbour.as_slice() == [7; MIB]);
+}
+
+/// Whether the room of a short array that has been fetched through a proxy, and freed, still has its bytes.
+fn is_left_untouched(serial: u64, requests: Lane) -> bool {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let proxy = Proxy::new(source.peer(), requests, Lane::default());
+    let (id, bytes) = value(serial, MIB);
+    let _neighbour = publish_beside_another(&source, id, &bytes);
+    puller.fetch(id, &bytes, &[proxy.peer]);
+    source.transport.withdraw(id);
+    eventually(|| source.store.usage().used == MIB as u64);
+    let room = source.store.allocate(MIB as u64, Room::Warm);
+    room.is_some_and(|mut room| room.as_mut_slice() == bytes)
+}
+
+#[test_fork::test]
+fn an_altered_receipt_ends_no_loan() {
+    // The last byte of its count, which would cover every loan.
+    let place = handshake_bytes().0 + 2 * FRAME_BYTES - 17;
+    assert!(!is_left_untouched(1, Lane { flip_at: Some(place), ..Lane::default() }));
+}
+
+#[test_fork::test]
+fn a_short_arrays_receipt_comes_though_nothing_more_is_asked() {
+    // On a busy machine it may be asked for twice, and the reply that loses gets no receipt.
+    assert!((1..10).any(|serial| is_left_untouched(serial, Lane::default())));
 }

@@ -89,24 +89,24 @@ fn connections_that_only_a_burst_needed_are_closed_and_one_stays_warm() {
 #[test_fork::test]
 fn a_flipped_bit_anywhere_is_caught() {
     thread::scope(|scope| {
-        for start in [Host::new, Host::encrypting] {
-            for len in [100, 2 * MIB + 100] {
-                scope.spawn(move || flip_bits(start, len));
-            }
+        for len in [100, 2 * MIB + 100] {
+            // A piece that travels under a sum has no tag.
+            scope.spawn(move || flip_bits(Host::new, len, len == 100));
+            scope.spawn(move || flip_bits(Host::encrypting, len, true));
         }
     });
 }
 
-fn flip_bits(start: fn(u32) -> Host, len: usize) {
+fn flip_bits(start: fn(u32) -> Host, len: usize, has_tags: bool) {
     const PIECE_BYTES: usize = 256 << 10;
     const TAG_BYTES: usize = 16;
     let (source, (id, bytes), (asked, answered)) = (start(2), value(1, len), handshake_bytes());
     source.publish(id, &bytes);
-    // The handshake and the first frames, then each piece's last byte and every byte of its tag.
-    let first = answered + 2 * FRAME_BYTES;
-    let end_of = |n| first + n * (TAG_BYTES + FRAME_BYTES) + len.min((n + 1) * PIECE_BYTES);
+    // The handshake and the first frames, then each piece's last byte and as many more as a tag has.
+    let (first, tag_bytes) = (answered + 2 * FRAME_BYTES, if has_tags { TAG_BYTES } else { 0 });
+    let end_of = |n| first + n * (tag_bytes + FRAME_BYTES) + len.min((n + 1) * PIECE_BYTES);
     let ends = (0..len.div_ceil(PIECE_BYTES)).map(end_of);
-    let last = ends.clone().next_back().unwrap() + TAG_BYTES;
+    let last = ends.clone().next_back().unwrap() + tag_bytes;
     let around_ends = ends.flat_map(|end| end - 1..=end + TAG_BYTES);
     let places = (0..first + 8).step_by(3).chain(around_ends.filter(|&place| place < last));
     for (puller, place) in (10..).map(start).zip(places) {

@@ -105,7 +105,7 @@ This is one run with `lend`, of the steps in which all ranks exchange.
 
 - **The lines shorten every leg, even those that move no bytes.** The loops have less to do, and the cores are less busy.
 - **The rank only moves time from one row to another.** The copy and the first transfer take 1.33 ms when the node writes, and 1.32 when the rank does.
-- **A full step is short of CPU, and no core is idle for long.** A waiting rank's core was never wasted, since the node's threads ran there. With `write`, `push` and `lend`, a profile gave an exchange about 2.5 ms of CPU before any Python. `sendfile` took 0.42, the reads 0.35, the ranks' mapping and page faults 0.35, copying, summing and checking 0.36, and the worker's library 0.20. The loop took 0.75, with no bytes to move.
+- **A full step is short of CPU.** The node's threads need the core of a rank that waits. With `write`, `push` and `lend`, a profile gave an exchange about 2.5 ms of CPU before any Python. `sendfile` took 0.42, the reads 0.35, the ranks' mapping and page faults 0.35, copying, summing and checking 0.36, and the worker's library 0.20. The loop took 0.75, with no bytes to move.
 - **Five visits to a loop remain,** for room, the copy, `Kept`, and the message twice. Other trials found that the p99 is a node's thread waiting for the next tick behind a rank that computes. To take the last two visits away is [direct delivery](removing-direct-delivery.md), which lost data.
 
 In the steps where a quarter exchange, cores are not short, and the rank gains more: 3.20 ms for the store, 3.01 for the node, 2.60 if the rank writes, and 2.38 if it reads too. In another run the first three were 3.73, 3.18 and 2.81.

@@ -56,6 +56,14 @@ fn eventually(mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// Waits until a secret has been written at this place.
+fn retake(store: &Store, place: u64) {
+    eventually(|| {
+        let all = [SECRET; 12].map(|byte| filled(store, byte));
+        all.iter().any(|blob| (blob.offset()..blob.offset() + blob.len()).contains(&place))
+    });
+}
+
 #[test]
 fn a_loan_that_is_never_ended_gives_its_room_back_and_shows_no_other_value() {
     // A packet that is read on another core than sent it is freed only with that one's next.
@@ -79,11 +87,18 @@ fn a_loan_that_is_never_ended_gives_its_room_back_and_shows_no_other_value() {
         assert!(secrets.iter().all(|blob| blob.as_slice() == [SECRET; LEN]));
 
         drop(secrets);
-        eventually(|| {
-            let all = [ARRAY; 12].map(|byte| filled(&store, byte));
-            all.iter().any(|blob| (blob.offset()..blob.offset() + blob.len()).contains(&place))
-        });
+        retake(&store, place);
     }
+}
+
+#[test]
+fn a_huge_page_with_no_value_left_comes_back_from_sockets_that_are_never_read() {
+    let (store, blobs) = neighbours();
+    let places = [blobs[1].offset(), blobs[2].offset()];
+    let unread = [lend(&blobs[1]).1, lend(&blobs[2]).1];
+    drop(blobs);
+    places.into_iter().for_each(|place| retake(&store, place));
+    assert!(unread.into_iter().all(|far| !read_all(far).contains(&SECRET)));
 }
 
 #[test]

@@ -132,6 +132,10 @@ impl SpaceMap {
         }
     }
 
+    pub fn free_bytes_in(&self, pages: &Range<u64>) -> u64 {
+        self.free.overlap(pages)
+    }
+
     /// The pages of an allocation, unless it shares one.
     pub fn own_pages(&self, offset: u64, len: u64) -> Option<Range<u64>> {
         Slots::for_len(len)

@@ -31,6 +31,10 @@ pub(crate) const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE)
 /// nothing to map or to give back.
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+/// Each call for huge pages first waits for the other cores, and on a busy host that takes far longer than
+/// making one. So one call makes up to this much. See journal/decisions/real-sizes-in-full-stores.md.
+pub(crate) const LONGEST_RUN_BYTES: usize = 8 * HUGE_PAGE_BYTES;
+
 /// A stretch is taken for warm if pages this far apart are.
 const SAMPLED_EVERY_BYTES: usize = 512 << 10;
 
@@ -158,8 +162,16 @@ impl Mapping {
         assert!(bytes.start <= bytes.end && bytes.end <= self.len);
         let (start, end) = (self.start.addr() + bytes.start, self.start.addr() + bytes.end);
         let huge = start.next_multiple_of(HUGE_PAGE_BYTES)..end - end % HUGE_PAGE_BYTES;
-        for address in huge.step_by(HUGE_PAGE_BYTES) {
-            self.try_huge_page(address - self.start.addr(), seed);
+        let offsets = huge.step_by(HUGE_PAGE_BYTES).map(|address| address - self.start.addr());
+        // Warm pages are quicker as they are: even for one that is huge already, the kernel would
+        // wait for every core.
+        let mut cold = offsets.filter(|offset| !self.is_resident(*offset)).peekable();
+        while let Some(first) = cold.next() {
+            let mut run = first..first + HUGE_PAGE_BYTES;
+            while run.len() < LONGEST_RUN_BYTES && cold.next_if_eq(&run.end).is_some() {
+                run.end += HUGE_PAGE_BYTES;
+            }
+            self.try_huge_pages(run, seed);
         }
         self.populate_small(bytes)
     }
@@ -196,17 +208,18 @@ impl Mapping {
         }
     }
 
-    fn try_huge_page(&self, offset: usize, seed: Seed) {
+    fn try_huge_pages(&self, bytes: Range<usize>, seed: Seed) {
         static PAUSED_UNTIL_S: AtomicU64 = AtomicU64::new(0);
         static EXCESS_US: AtomicU64 = AtomicU64::new(0);
         let began = boottime();
-        // Warm pages are quicker as they are: even for one that is huge already, the kernel would
-        // stop every core.
-        if began.as_secs() < PAUSED_UNTIL_S.load(Relaxed) || self.is_resident(offset) {
+        if began.as_secs() < PAUSED_UNTIL_S.load(Relaxed) {
             return;
         }
-        let (took, is_made) = self.make_huge_pages(offset..offset + HUGE_PAGE_BYTES, seed);
-        let worth = if is_made { WORTH_OF_A_HUGE_PAGE } else { WORTH_OF_A_TRY };
+        let (took, are_all_made) = self.make_huge_pages(bytes.clone(), seed);
+        // One that was not made has only its seed, at the start.
+        let is_made = |offset| are_all_made || self.is_resident(offset + HUGE_PAGE_BYTES - 1);
+        let worth_of = |offset| if is_made(offset) { WORTH_OF_A_HUGE_PAGE } else { WORTH_OF_A_TRY };
+        let worth = bytes.step_by(HUGE_PAGE_BYTES).map(worth_of).sum();
         let excess = Duration::from_micros(EXCESS_US.swap(0, Relaxed));
         let excess = (excess + took).saturating_sub(worth);
         if excess > MOST_EXCESS {

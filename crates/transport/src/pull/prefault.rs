@@ -13,10 +13,10 @@ const STEP_BYTES: u64 = stripes::UNIT_BYTES as u64;
 const LEAST_BYTES: u64 = 64 << 10;
 /// To find that a longer stripe is warm would hold up its first bytes for longer than starting a thread does.
 const MOST_BYTES_TO_SAMPLE: u64 = 32 << 20;
-/// A helper that takes longer over a step is waiting for a core.
-const LONGEST_STEP: Duration = Duration::from_millis(10);
+/// A run takes up to about 60 ms where a virtual machine must first get the memory from its host.
+const LONGEST_RUN: Duration = Duration::from_millis(100);
 
-/// A long stripe's helper thread. Dropping this stops it after its current step.
+/// A long stripe's helper thread. Dropping this stops it after its current run.
 pub struct Prefaulting {
     /// Closes once the thread no longer refers to the blob.
     reached: watch::Receiver<u64>,
@@ -40,10 +40,10 @@ impl Prefaulting {
         let (reaching, reached) = watch::channel(first.end);
         // With no thread to be had, the receiver takes the faults itself.
         _ = thread::Builder::new().name("prefault".into()).spawn(move || {
-            let steps = part.clone().step_by(STEP_BYTES as usize).skip(1);
-            for start in steps.take_while(|_| !stop.is_cancelled()) {
-                helpers.prefault(start..part.end.min(start + STEP_BYTES));
-                reaching.send_replace(start + STEP_BYTES);
+            let runs = stripes::runs(part.start as usize..part.end as usize).skip(1);
+            for run in runs.take_while(|_| !stop.is_cancelled()) {
+                helpers.prefault(run.start as u64..run.end as u64);
+                reaching.send_replace(run.end as u64);
             }
             drop(helpers);
             drop(reaching);
@@ -56,7 +56,7 @@ impl Prefaulting {
     /// which slow every later value there, and all its readers.
     pub async fn stay_behind(&mut self, offset: u64) {
         if offset.is_multiple_of(STEP_BYTES) {
-            _ = timeout(LONGEST_STEP, self.reached.wait_for(|reached| *reached > offset)).await;
+            _ = timeout(LONGEST_RUN, self.reached.wait_for(|reached| *reached > offset)).await;
         }
     }
 

@@ -78,6 +78,10 @@ def _where_the_time_goes(options: Namespace, record: Record) -> dict:
     if options.workload == "counts":
         if direct := [it for it in record.passages if it.kind == DIRECT]:
             found["each direct exchange"] = phases.of_single_exchanges(direct)
+    elif options.workload == "full":
+        for kind in (DIRECT, full.LONG, full.HUGE):
+            if passed := [it for it in record.passages if it.kind == kind]:
+                found[f"each {kind} exchange"] = phases.of_single_exchanges(passed)
     elif neighbours := [it for it in record.passages if it.kind == NEIGHBOUR]:
         found["until hosts had ended"] = phases.of_steps(neighbours)
     return {"phases": found, "machine_time": phases.of_machines(record.machines)}

@@ -19,7 +19,7 @@ mod outbox;
 mod peers;
 mod pins;
 mod spending;
-mod spin;
+pub mod spin;
 pub(crate) mod teams;
 pub(crate) mod unflushed;
 

@@ -105,24 +105,6 @@ impl Handle {
     pub fn fetch(&self, wait: Wait) -> Result<Fetched> {
         self.worker().admit(&[self], wait)?;
         let opener = Opener::of(self)?;
-        use moorings_shm::trial;
-        if trial::on("shelf")
-            && let Some(listed) = self.session().request(|_| self.listed())?
-            && trial::of_value(listed.value, trial::COMING).get()
-                == u64::from(self.session().welcome.worker.node.0)
-            && let (place, _haste) = (trial::of_value(listed.value, trial::PLACE), task::haste())
-            && crate::session::spin::spin_until(listed.size, || place.get() != 0).is_ok()
-            && place.after(0) != 0
-        {
-            let pin = moorings_ipc::Pin {
-                id: u64::MAX,
-                row: 0,
-                offset: place.get() - 1,
-                len: listed.size,
-            };
-            self.session().tell(&Request::Fetched(listed), false);
-            return opener.open(Buffer::new(self.worker().session(), pin)?);
-        }
         let started = self.start_fetch(None)?;
         let _haste =
             matches!(&started, Started::Asked(call) if !call.is_answered()).then(task::haste);

@@ -427,19 +427,6 @@ fn offer_encoded(
     handles: Handles,
     stage: Option<&mut Stage>,
 ) -> Result<Offer> {
-    use moorings_shm::trial;
-    let me = trial::ME.load(std::sync::atomic::Ordering::Relaxed);
-    trial::of_worker(me, trial::TAKER).set((to.index % 32).into());
-    if trial::on("send")
-        && handles
-            .first()
-            .is_some_and(|it| it.value.to_bits() == trial::of_worker(me, trial::SAVED).get())
-    {
-        if trial::of_worker(me, trial::BACKUP).get() != u64::from(to.node.0) {
-            trial::of_value(handles[0].value, trial::COMING).set(to.node.0.into());
-        }
-        trial::of_worker(me, trial::SEND_TO).tell(to.node.0.into());
-    }
     match stage {
         Some(stage) => stage.offer(outbox, (to, handles, body.to_vec())),
         None => offer_last(outbox, &Request::Send { to, handles, body, staged_as: None }),

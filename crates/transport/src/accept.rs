@@ -115,7 +115,6 @@ async fn admit(
         Purpose::Control => {
             shared.control_runtime.spawn(control::answer(shared.clone(), session.into_channel()));
         }
-        Purpose::Standing(own) => crate::standing::accept(shared, session.into_channel(), own),
         Purpose::Probe | Purpose::Seek(_) => {}
         Purpose::DialBack => {
             tokio::spawn(dial_back::answer(shared, membership, session.into_channel(), greeting));

@@ -68,7 +68,6 @@ pub enum Purpose {
     /// Like `Question` and `Bulk`, for a [salvage](crate::salvage), so whoever the two are.
     SalvageTable,
     SalvageValues,
-    Standing(u8),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -195,10 +195,7 @@ pub(crate) async fn when_ready(
                 return Poll::Pending;
             }
             let outcome = call(socket);
-            *left = left.saturating_sub(
-                CALL_BYTES
-                    + outcome.unwrap_or(0) / if moorings_shm::trial::on("onloop") { 8 } else { 1 },
-            );
+            *left = left.saturating_sub(CALL_BYTES + outcome.unwrap_or(0));
             match outcome {
                 Err(Errno::AGAIN) => shared.watch(socket, interest, context.waker())?,
                 outcome => return Poll::Ready(Ok(outcome?)),

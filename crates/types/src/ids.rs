@@ -50,7 +50,7 @@ id! {
 }
 
 impl ValueId {
-    pub const SERIAL_BITS: u32 = 40;
+    const SERIAL_BITS: u32 = 40;
 
     #[inline]
     pub fn new(group: GroupId, serial: u64) -> Self {

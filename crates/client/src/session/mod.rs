@@ -19,7 +19,7 @@ mod outbox;
 mod peers;
 mod pins;
 mod spending;
-pub mod spin;
+mod spin;
 pub(crate) mod teams;
 pub(crate) mod unflushed;
 

@@ -99,9 +99,7 @@ impl Session {
     /// For a pin that came with a fetched value.
     pub fn lend_value(self: &Arc<Self>, pin: Pin) -> Result<Readable<Loan>> {
         let (arena, loan) = self.lend(pin)?;
-        if pin.id != u64::MAX {
-            loan.take()?;
-        }
+        loan.take()?;
         // SAFETY: the node lends only finished values, and changes none while its pin is taken.
         unsafe { arena.readable(pin.offset, pin.len, loan) }
             .ok_or_else(|| nonsense("a value's address"))

@@ -103,16 +103,6 @@ impl Dispatcher {
 
     fn on_transport_event(&mut self, event: transport::Event) {
         match event {
-            transport::Event::Arrived { value, blob } => {
-                self.vigil.note_end(self.now);
-                self.copies.awaited.remove(&value);
-                if self.copies.admission.wanted(value).is_some() {
-                    self.call_handler().note_pull(value);
-                    self.on_pulled(value, blob);
-                } else {
-                    self.copies.early.insert(value, blob);
-                }
-            }
             transport::Event::Link { me, peer, dialed, stream } => {
                 self.links.on_connected(me, peer, dialed, stream, &mut self.host, self.now);
             }

@@ -66,19 +66,6 @@ impl Dispatcher {
 
     fn serve(&mut self, worker: WorkerId) {
         let Some(requests) = self.workers.take_requests(worker) else { return };
-        for (backup, value) in self.transport.take_kept() {
-            if let Some(node) = self.host.node_mut() {
-                _ = node.receive(
-                    backup,
-                    node.view().number,
-                    moorings_protocol::Message::Kept(value),
-                );
-            }
-            while let Some(event) = self.host.poll_event() {
-                self.upkeep.note_event(&event);
-                self.on_event(event);
-            }
-        }
         match requests.and_then(|mut read| self.on_requests(worker, &mut read).map(|()| read)) {
             Ok(requests) => self.workers.hand_back(worker, requests),
             Err(Misuse) => self.expel(worker, "wrote garbage"),
@@ -103,7 +90,7 @@ impl Dispatcher {
 
     pub(super) fn on_request(&mut self, worker: WorkerId, request: Request) -> Result<(), Misuse> {
         if let Request::Send { to, handles, staged_as: None, .. } = &request {
-            self.push_with_message(handles, to.node, worker);
+            self.push_with_message(handles, to.node);
         }
         match (request, self.host.node_mut()) {
             (Request::Unpin(pin), _) => self.workers.unpin(worker, pin),

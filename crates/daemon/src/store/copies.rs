@@ -54,8 +54,6 @@ pub struct Copies {
     /// While there are these, the pulls of parts join them.
     pub parts: Option<Bundles>,
     pub pushes: Pushes,
-    pub awaited: FxHashMap<ValueId, Instant>,
-    pub early: FxHashMap<ValueId, Blob>,
     transport: Arc<Transport>,
     here: Here,
     spills: Option<Spills>,
@@ -104,8 +102,6 @@ impl Copies {
             admission: Admission::new(space, disk, BODY_RESERVE_BYTES),
             parts: None,
             pushes: Pushes::default(),
-            awaited: Default::default(),
-            early: Default::default(),
             spills,
             link_pulls: LinkPulls::new(transport.clone()),
             transport,
@@ -164,7 +160,7 @@ impl Copies {
 
     /// Whether [`Self::report_backups`] or [`Self::review_link_pulls`] may have work.
     pub fn needs_chores(&self) -> bool {
-        !self.awaited.is_empty() || !self.backups.is_empty() || !self.link_pulls.is_empty()
+        !self.backups.is_empty() || !self.link_pulls.is_empty()
     }
 
     pub fn report_backups(&mut self, host: &mut Host) {
@@ -241,21 +237,6 @@ impl Copies {
         host: &mut Host,
     ) {
         self.admission.want(value, size, sources, purpose, awake_time());
-        if let Some(blob) = self.early.remove(&value) {
-            return self.on_pulled(value, blob, host);
-        }
-        if self.awaited.contains_key(&value) {
-            return;
-        }
-        if moorings_shm::trial::on("stand")
-            && size > 32 << 10
-            && matches!(purpose, Purpose::Backup | Purpose::Prefetch)
-            && !self.pulls.contains_key(&value)
-        {
-            self.awaited.insert(value, Instant::now());
-            self.transport.want(value, size, purpose == Purpose::Backup);
-            return;
-        }
         if let Some(room) = self.link_pulls.stop(value) {
             return self.start_pull(value, room, None, host);
         }
@@ -333,12 +314,7 @@ impl Copies {
         }
     }
 
-    pub fn review_link_pulls(&mut self, now: Time, host: &mut Host) {
-        for (value, _) in
-            Vec::from_iter(self.awaited.extract_if(|_, at| at.elapsed() > 2 * SHORT_PULL))
-        {
-            self.seek(value, 0, host);
-        }
+    pub fn review_link_pulls(&mut self, now: Time, host: &Host) {
         for (value, room) in self.link_pulls.take_late(now) {
             self.start_pull(value, room, None, host);
         }

@@ -320,11 +320,6 @@ impl Filling {
 }
 
 impl Prefix {
-    /// Unsafe, for a trial.
-    pub fn grown(&self, end: usize) -> Self {
-        Self { end, ..self.clone() }
-    }
-
     /// How long it has had this length.
     pub fn age(&self) -> Duration {
         self.grew_at.elapsed()

@@ -31,7 +31,7 @@ It had [lost three times](one-sum.md#lending-pages-lost-a-third-time), for gaini
 | Keep the room until the receipt, however late | A paused puller would break promise 5. |
 | **Keep it for 5 s, and failing a receipt punch it out** | Chosen. The socket keeps the old pages, and the file gets new ones. |
 
-Two traps shaped it.
+Two traps shaped it. [Lending short values](lending-short-values.md) has since changed the answer to both.
 
 - **The kernel can't punch part of a huge page that a socket has.** It zeroes that part and keeps the page, which the next value would then get. So only huge pages that lie wholly inside the value are lent, and its ends are copied. Values of up to 4 MiB are not lent at all.
 - **A receipt does not cover a needless retransmission,** which may still be in the source's own queue. So it counts only if nothing was sent again since just before the reply's last piece.

@@ -126,10 +126,3 @@ pub fn segments_resent(socket: impl AsFd) -> Option<u32> {
         unsafe { libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, into, &raw mut len) };
     (failed == 0 && len as usize == size_of_val(&info)).then_some(info[25])
 }
-
-/// A reader is woken only once this many bytes have come.
-pub fn set_low_water(socket: BorrowedFd, bytes: i32) {
-    let (descriptor, from) = (socket.as_raw_fd(), (&raw const bytes).cast());
-    // SAFETY: the descriptor is open, and the kernel reads four bytes.
-    unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, from, 4) };
-}

@@ -21,7 +21,7 @@ impl Node {
 
     /// A put here has waited for so much room since then, and none for longer. Say so again for as long as one does.
     pub fn note_waiting_put(&mut self, since: Time, len: u64) {
-        self.keeper.note_waiting_put(since, len, self.cx.now());
+        self.keeper.note_waiting_put(&mut self.cx, since, len);
     }
 
     /// For a put that can't be made again, and that alone keeps the backup of `value` out of this host. If the

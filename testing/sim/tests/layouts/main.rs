@@ -5,6 +5,7 @@ mod filling;
 mod packer;
 mod reach;
 mod scene;
+mod waits;
 
 use std::time::Duration;
 

@@ -68,6 +68,7 @@ impl Node {
         self.keeper.review_shedding(&self.cx, |value| self.holdings.is_held(value));
         self.keeper.review_moves(&mut self.cx, health);
         self.keeper.review_shuffles(&mut self.cx, health);
+        self.puts.review_wait_for_room(&mut self.cx, health);
         self.puts.look_for_room(&mut self.cx, health);
         if self.keeper.review_offers(&self.cx) {
             let own = self.occupancy();

@@ -113,6 +113,10 @@ impl Put {
         self.resumed.or(self.attempts.last().copied())
     }
 
+    fn is_refused(&self, attempt: ValueId) -> bool {
+        self.refusals.iter().any(|(value, _)| *value == attempt)
+    }
+
     fn latest_backups(&self, cx: &Context) -> Vec<NodeId> {
         let group = self.latest().map(|value| &cx.view().groups[&value.group()]);
         group.into_iter().flat_map(Group::followers).collect()
@@ -219,16 +223,25 @@ impl Puts {
 
     /// For one whose group has been repaired into one rack meanwhile, or was chosen while the others were away.
     fn replace_attempt(&mut self, cx: &mut Context, key: CallKey, value: ValueId) {
-        self.attempts.remove(&value);
-        let put = self.put(key);
-        let was_latest = put.latest() == Some(value);
-        put.attempts.retain(|other| *other != value);
-        put.refusals.retain(|(other, _)| *other != value);
-        put.resumed.take_if(|other| *other == value);
+        let was_latest = self.put(key).latest() == Some(value);
+        self.forget_attempt(key, value);
         if was_latest {
             self.attempt(cx, key);
         }
         cx.signal(Signal::EndPut(value, None));
+    }
+
+    fn end_attempt(&mut self, cx: &mut Context, key: CallKey, value: ValueId) {
+        self.forget_attempt(key, value);
+        cx.signal(Signal::EndPut(value, None));
+    }
+
+    fn forget_attempt(&mut self, key: CallKey, value: ValueId) {
+        self.attempts.remove(&value);
+        let put = self.put(key);
+        put.attempts.retain(|other| *other != value);
+        put.refusals.retain(|(other, _)| *other != value);
+        put.resumed.take_if(|other| *other == value);
     }
 
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
@@ -327,16 +340,26 @@ impl Puts {
         self.attempts.get(&attempt).map(|(key, _)| *key)
     }
 
-    pub fn on_found_room(&mut self, cx: &Context, backup: NodeId, value: ValueId) {
-        if let Some(&(key, _)) = self.attempts.get(&value) {
-            let put = self.put(key);
-            put.refusals.remove(&(value, backup));
-            put.must_give_way = false;
-            if put.long_since.is_some() && put.refusals.iter().all(|(other, _)| *other != value) {
-                (put.resumed, put.long_since) = (Some(value), Some(cx.now()));
-                self.set_hedge(key, Some(cx.now() + patience(cx, LONG_PUT_BYTES)));
+    /// Two backups that pull a long value would each have half of this host's link, so one attempt ends.
+    pub fn on_found_room(&mut self, cx: &mut Context, backup: NodeId, value: ValueId) {
+        let Some(&(key, _)) = self.attempts.get(&value) else { return };
+        let put = self.put(key);
+        put.refusals.remove(&(value, backup));
+        put.must_give_way = false;
+        let Some(since) = put.long_since.filter(|_| !put.is_refused(value)) else { return };
+        let is_going =
+            |it: &ValueId| *it != value && !put.is_refused(*it) && put.hedge_at.is_some();
+        match put.latest().filter(is_going) {
+            Some(_) if since + cx.settings().hedge_after <= cx.now() => {
+                return self.end_attempt(cx, key, value);
             }
+            // Its refusal may be on its way.
+            Some(newer) => self.end_attempt(cx, key, newer),
+            None => {}
         }
+        let put = self.put(key);
+        (put.resumed, put.long_since) = (Some(value), Some(cx.now()));
+        self.set_hedge(key, Some(cx.now() + patience(cx, LONG_PUT_BYTES)));
     }
 
     pub fn ask_to_give_way(&mut self, cx: &mut Context, owner: NodeId, value: ValueId) {
@@ -416,6 +439,15 @@ impl Puts {
                 (cx.view().number, cx.now() + ROOMY_GROUP_WITHIN);
             self.unheld_bytes = 0;
             cx.want_view();
+        }
+    }
+
+    /// Ends that wait once no such group is asked for: a backup has room again, or no host has.
+    pub fn review_wait_for_room(&mut self, cx: &mut Context, health: &Health) {
+        if cx.now() < self.roomy_group_by && self.wanted_for_room(cx, health).is_none() {
+            self.roomy_group_by = Time::ZERO;
+            let is_held = |_, put: &Put| put.announced.is_none() && put.hedge_at.is_some();
+            self.keys_where(is_held).into_iter().for_each(|key| self.attempt(cx, key));
         }
     }
 
@@ -837,8 +869,8 @@ mod tests {
         assert_eq!(keys.map(|key| puts.puts[&key].attempts.len()), [1, 2]);
     }
 
-    #[test]
-    fn only_a_few_short_puts_go_on_while_a_roomy_group_is_awaited() {
+    /// All its backups are laden, and one other host is not.
+    fn awaiting_a_roomy_group() -> (Puts, Context) {
         let mut view = context(A).view().clone();
         let newcomer = crate::Profile { token: 5, store: 5, ..view.members[&B].profile.clone() };
         view =
@@ -850,6 +882,30 @@ mod tests {
             cx.set_load(backup, crate::Load::Laden);
         }
         puts.on_laden(&mut cx, B, |_| &[]);
+        (puts, cx)
+    }
+
+    /// Bug 6431.
+    #[test]
+    fn a_put_waits_for_a_roomy_group_only_while_one_is_asked_for() {
+        for is_newcomer in [false, true] {
+            let (mut puts, mut cx) = awaiting_a_roomy_group();
+            puts.begin(&mut cx, CALL, 1 << 18, &[]);
+            puts.review_wait_for_room(&mut cx, &Health::default());
+            assert_eq!(puts.first_attempt(CALL), None);
+            let newcomer = *cx.view().members.keys().last().unwrap();
+            match is_newcomer {
+                true => cx.set_load(newcomer, crate::Load::Laden),
+                false => cx.set_load(B, crate::Load::Light),
+            }
+            puts.review_wait_for_room(&mut cx, &Health::default());
+            assert!(puts.first_attempt(CALL).is_some());
+        }
+    }
+
+    #[test]
+    fn only_a_few_short_puts_go_on_while_a_roomy_group_is_awaited() {
+        let (mut puts, mut cx) = awaiting_a_roomy_group();
         let mut calls = (0..).map(crate::CallId);
         let mut goes_on = |size| {
             let key = (7, calls.next().unwrap());
@@ -874,7 +930,7 @@ mod tests {
             refused.push((backup, value));
         }
         let (backup, value) = refused[0];
-        puts.on_found_room(&cx, backup, value);
+        puts.on_found_room(&mut cx, backup, value);
         puts.abandon_if_refused(&mut cx, CALL);
         assert!(refused.len() > 1 && puts.is_open(CALL));
         puts.on_no_room(&mut cx, backup, value);
@@ -894,17 +950,33 @@ mod tests {
         let (backup, first) = latest(&puts, &cx);
         puts.on_no_room(&mut cx, backup, first);
         let (other, second) = latest(&puts, &cx);
-        puts.on_found_room(&cx, backup, first);
+        puts.on_found_room(&mut cx, backup, first);
+        assert_eq!(cx.signals().pop(), Some(Signal::EndPut(second, None)));
         puts.on_no_room(&mut cx, other, second);
         let backups = [[backup], [other]];
         for is_pulling in [true, true, true, false] {
-            assert_eq!(puts.puts[&CALL].attempts, [first, second]);
+            assert_eq!(puts.puts[&CALL].attempts, [first]);
             cx.set_time(puts.next_timer().unwrap());
             is_pulling.then(|| puts.on_pulling(&cx, backup));
             puts.install(&mut cx);
             puts.advance(&mut cx, |value| &backups[usize::from(value == second)]);
         }
-        assert_eq!(puts.puts[&CALL].attempts.len(), 3);
+        assert_eq!(puts.puts[&CALL].attempts.len(), 2);
+    }
+
+    /// Bug 6432.
+    #[test]
+    fn a_backup_that_finds_room_late_does_not_pull_beside_one_that_is_under_way() {
+        let (mut puts, mut cx) = (Puts::new(0), context(A));
+        puts.install(&mut cx);
+        puts.begin(&mut cx, CALL, 2 << 30, &[]);
+        let (backup, first) = (puts.puts[&CALL].latest_backups(&cx)[0], puts.first_attempt(CALL));
+        puts.on_no_room(&mut cx, backup, first.unwrap());
+        let (second, hedge_at) = (puts.puts[&CALL].attempts[1], puts.next_timer());
+        cx.set_time(cx.now() + cx.settings().hedge_after);
+        puts.on_found_room(&mut cx, backup, first.unwrap());
+        assert_eq!(cx.signals().pop(), first.map(|it| Signal::EndPut(it, None)));
+        assert_eq!((&puts.puts[&CALL].attempts[..], puts.next_timer()), (&[second][..], hedge_at));
     }
 
     #[test]

@@ -44,6 +44,10 @@ struct Loan {
 }
 
 impl Lending {
+    pub fn is_empty(&self) -> bool {
+        self.loans.is_empty()
+    }
+
     pub fn is_willing(&self) -> bool {
         self.loans.len() < MOST_LOANS && self.rests_until.is_none_or(|end| end <= Instant::now())
     }

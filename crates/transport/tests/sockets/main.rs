@@ -1,6 +1,5 @@
 //! The transport on real sockets.
 
-mod ahead;
 mod bundles;
 mod connections;
 mod control;
@@ -12,4 +11,5 @@ mod proxy;
 mod pulls;
 mod salvage;
 mod slabs;
+mod standing;
 mod writers;

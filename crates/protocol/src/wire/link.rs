@@ -197,7 +197,7 @@ impl Link {
     pub fn is_full(&self) -> bool {
         self.pinned.is_too_much()
             || self.is_overdue
-            || self.pace.is_exceeded_by(&self.unhandled)
+            || self.pace.is_exceeded_by(self.unhandled.unsafe_bytes())
             || self.unhandled.memory_bytes() > MEMORY_LIMIT + self.extra_memory
             || self.unhandled.unsafe_bytes() > BACKLOG_LIMIT as u64
             || self.backlog() > BACKLOG_LIMIT + self.extra_backlog

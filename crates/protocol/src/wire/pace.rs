@@ -15,9 +15,6 @@ const LOOKS: usize = 4;
 const SHARE: u64 = 3;
 const LEAST_LIMIT_BYTES: u64 = 64 << 10;
 
-/// With no limit yet, a link may have this much more than its peer has lately handled.
-const FIRST_LIMIT_BYTES: u64 = 512 << 10;
-
 /// A limit that is not half reached for this long is lifted.
 const LIFTED_AFTER: Duration = Duration::from_secs(2);
 
@@ -49,11 +46,7 @@ impl Pace {
         self.limit.is_some()
     }
 
-    pub fn is_exceeded_by(&self, mail: &Unhandled) -> bool {
-        let shown = || FIRST_LIMIT_BYTES + (mail.handled_bytes() - self.handled[0]);
-        match self.limit {
-            Some((limit, _)) => mail.unsafe_bytes() > limit,
-            None => mail.unsafe_bytes() > shown() && mail.still_for() < OLD,
-        }
+    pub fn is_exceeded_by(&self, unsafe_bytes: u64) -> bool {
+        self.limit.is_some_and(|(limit, _)| unsafe_bytes > limit)
     }
 }

@@ -10,6 +10,6 @@
 
 **Cost.** If the sender's own link is the slow one, two deputies share it.
 
-**Left.** Deposits still go 256 KiB at a time, so 4 MiB take 16 round trips. That misses the 3 s if every third host is over about 100 ms away.
+**Left.** Deposits still go 256 KiB at a time, so 4 MiB take 16 round trips. That misses the 3 s if every third host is over about 100 ms away. `mail_is_safe_in_time_though_every_deputy_is_far_away` is expected to fail: at 200 ms a death after 3 s loses 40 messages of 120, and at 50 ms none.
 
 **Test.** `mail_is_safe_in_time_though_the_first_deputy_is_slow` in `crates/protocol/tests/hosts/deputies.rs`, where nobody knows that the deputy is slow.

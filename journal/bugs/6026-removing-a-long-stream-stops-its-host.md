@@ -12,4 +12,5 @@
 
 **Cost.** A sweep may begin 20 ms later.
 
-**Left.** Those 20 s are still over the 15 s in which memory should be back. The questions are as many as before, and only to end a group's tickets together would make them fewer. It has no expected failure, since it takes some three million questions to pass 15 s, and that is no scene for the suite.
+**Left.** Those 20 s are still over the 15 s in which memory should be back. The questions are as many as before, and only to end a group's tickets together would make them fewer. `a_long_stream_of_many_groups_is_ended_within_15_s` is expected to fail.
+The first scene's three million questions are too many for the suite. So the test has 300,000, and lets each round of them take 0.5 s, in place of the time that busy hosts spend on them. It shows that the time grows with items times groups, and not the 20 s themselves.

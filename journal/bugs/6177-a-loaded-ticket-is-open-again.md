@@ -8,4 +8,5 @@
 
 **Not fixed.** Only the load of an edition's or an item's own ticket should be spared that wait. That would end [bug 6173](6173-a-read-waits-for-a-whole-repair.md) too. It changes a rule of listing, so it needs the model checks and the simulator, and was not built.
 
-**Test.** None. The finder's scene, of seven hosts in network namespaces with five voters, still shows the bug, but takes a minute. Smaller scenes did not: three or five hosts with an arbiter, and five with three voters, with and without waits between the steps. In each the ticket stayed ended. What the larger scene adds was not found, so the cause above may be incomplete. Until it has a test, the known issues describe it in the row of bug 96.
+**Test.** `a_loaded_ticket_of_a_published_value_stays_ended_after_two_deaths`, in `crates/protocol/tests/hosts/names.rs`, is expected to fail. It has seven of the protocol's hosts and holds the repair back, and the value is freed if the backup was not away.
+On real nodes only the finder's scene shows the bug, which has seven hosts with five voters and takes a minute. Three or five hosts with an arbiter did not, nor five with three voters, and we did not find why.

@@ -11,3 +11,5 @@
 **Cost.** On a disk where the manifest's sync takes over 90 s, the first try is wasted. If the second host's disk hangs too, that try still waits for 30 minutes.
 
 **Test.** `test_a_first_try_gives_up_on_a_sync_that_hangs` in `tests/saves/test_disks.py`. It gives the limit itself, so that it need not take 90 s.
+
+**Left.** `test_a_third_host_gets_its_turn_though_the_syncs_of_two_hang`, beside it, is expected to fail. It passes if every host but the last is impatient. That was not kept, since a disk that is only slow would then waste 90 s on each of the job's hosts.

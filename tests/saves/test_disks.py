@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import select
 import shutil
+import signal
 import subprocess
 import sys
 import venv
@@ -14,6 +16,7 @@ import psutil
 import pytest
 
 import moorings
+from moorings.run import checkpoints
 from support import MOORINGS, WrongAnswer, demand, eventually, leave_out
 from support.checkpointed_jobs import Job
 from support.faults import paused
@@ -352,18 +355,56 @@ def test_a_save_to_an_unshared_disk_is_refused_or_can_be_loaded(start, connect, 
             added.kill()
 
 
+HUNG_DISK = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=fsync"]
+HUNG_DISK.append("-einject=fsync:delay_enter=600s")
+
+
 def test_a_first_try_gives_up_on_a_sync_that_hangs(a, tmp_path):
     """The launcher gives it 90 s, and then tries another host."""
     need("strace")
     a.publish("day", 1)
     (folder := tmp_path / "saves").mkdir()
-    disk = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=fsync"]
-    disk.append("-einject=fsync:delay_enter=600s")
     save = [MOORINGS, "save", "--as-checkpoint", f"--node={a.address}", folder]
-    with subprocess.Popen([*disk, *save, "--longest-sync=1"], stderr=subprocess.PIPE) as first:
+    with subprocess.Popen([*HUNG_DISK, *save, "--longest-sync=1"], stderr=subprocess.PIPE) as first:
         try:
             assert b"a sync on this host has taken over 1s" in first.stderr.readline()
         finally:
             first.kill()
     subprocess.run(save, check=True)
     assert a.load(folder) == ["day"]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 6244")
+def test_a_third_host_gets_its_turn_though_the_syncs_of_two_hang(
+    start, connect, tmp_path, monkeypatch
+):
+    """The launcher's own turns, with its 90 s cut to one."""
+    need("strace")
+    monkeypatch.setattr(checkpoints, "IMPATIENT", "--longest-sync=1")
+    cluster = start(3, memory="64MiB")
+    worker = connect(cluster.nodes[0])
+    worker.publish("day", 1)
+    (folder := tmp_path / "saves").mkdir()
+
+    def gives_up(node, verb, seconds):
+        save = [*HUNG_DISK, MOORINGS, *verb.split(), "--as-checkpoint", f"--node={node}", folder]
+        with subprocess.Popen(save, stderr=subprocess.PIPE, process_group=0) as process:
+            try:
+                if has_spoken := bool(select.select([process.stderr], [], [], seconds)[0]):
+                    assert b"a sync on this host has taken over 1s" in process.stderr.readline()
+                return has_spoken
+            finally:
+                os.killpg(process.pid, signal.SIGKILL)
+
+    def on_the_first(verb, _):
+        assert gives_up(first, verb, 60)
+        return 1
+
+    def on_the_second(verb, _):
+        demand(gives_up(second, verb, 6), "the second host keeps its turn")
+        return 1
+
+    first, second, third = (node.address for node in cluster.nodes)
+    savers = [(first, on_the_first), (second, on_the_second), checkpoints.saver_here(third)]
+    checkpoints.Checkpoint(str(folder)).save(lambda: savers, cluster.arbiter)
+    assert worker.load(folder) == ["day"]

@@ -45,7 +45,7 @@ impl Hosts {
     }
 
     /// None of what it has written arrives.
-    fn kill(&mut self, index: usize, operator: usize) {
+    pub(super) fn kill(&mut self, index: usize, operator: usize) {
         self.cut_off(index);
         self.paused.insert(index);
         self.all[operator].host.order(Change::Dead(node(index)));
@@ -268,6 +268,27 @@ fn mail_is_safe_in_time_though_the_first_deputy_is_slow() {
     hosts.paused.remove(&1);
     hosts.run(seconds(2));
     assert_eq!(hosts.delivered(1), 120);
+}
+
+/// What is left of bug 6003.
+#[test]
+#[should_panic(expected = "lost with deputies 200 ms away")]
+fn mail_is_safe_in_time_though_every_deputy_is_far_away() {
+    for round_trip in [STEP * 2, STEP * 8] {
+        let mut hosts = Hosts::new(5);
+        hosts.paused.insert(1);
+        (0..120).for_each(|_| hosts.send(0, 1, &[], vec![0; 32 << 10]));
+        hosts.run_far_from(0, round_trip, seconds(3));
+        hosts.kill(0, 4);
+        hosts.paused.remove(&1);
+        hosts.run(seconds(2));
+        assert_eq!(
+            hosts.delivered(1),
+            120,
+            "lost with deputies {} ms away",
+            round_trip.as_millis()
+        );
+    }
 }
 
 #[test]

@@ -140,6 +140,16 @@ impl Hosts {
         }
     }
 
+    /// What this host writes arrives only once in each round trip, however much it is.
+    fn run_far_from(&mut self, index: usize, round_trip: Duration, duration: Duration) {
+        for _ in 0..duration.as_millis() / round_trip.as_millis() {
+            self.stalled.extend((0..self.all.len()).map(|peer| (index, peer)));
+            self.run(round_trip - STEP);
+            self.stalled.clear();
+            self.run(STEP);
+        }
+    }
+
     fn work(&mut self, index: usize) {
         let station = &mut self.all[index];
         station.tick(self.now);

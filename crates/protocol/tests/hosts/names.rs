@@ -344,3 +344,42 @@ fn what_a_lookup_gives_stays_on_every_keeper_whenever_its_name_ends() {
         assert!(early >= 10, "only {early} were answered beside a silent owner");
     });
 }
+
+/// Bug 6177.
+#[test]
+#[should_panic(expected = "open again, with its backup away: true")]
+fn a_loaded_ticket_of_a_published_value_stays_ended_after_two_deaths() {
+    for is_away in [false, true] {
+        let mut hosts = Hosts::new(7);
+        let (owner, value) = (6, hosts.put(6));
+        let backup = hosts.backup_of(value);
+        let mut others = (0..owner).filter(|it| *it != backup);
+        let (operator, loader) = (others.next().unwrap(), others.next_back().unwrap());
+        hosts.change(owner, "field", Some(value));
+        hosts.run(seconds(1));
+        let ticket = hosts.leave_in_ticket(owner, &[value]);
+        hosts.are_pulls_held = true;
+        if is_away {
+            hosts.cut_off(backup);
+        }
+        hosts.run(seconds(5));
+        if !matches!(hosts.load_within(seconds(2), loader, ticket.clone()), Some(Ok(_))) {
+            assert!(is_away, "the load had no reason to wait");
+            continue;
+        }
+        // A client ends an open ticket once it has loaded it, and does not wait for that.
+        hosts.all[loader].node_mut().cancel(worker(loader), CallId(1), ticket).unwrap();
+        hosts.run(seconds(2));
+        hosts.paused.extend([owner, loader]);
+        hosts.heal();
+        hosts.are_pulls_held = false;
+        [owner, loader].into_iter().for_each(|host| hosts.kill(host, operator));
+        hosts.change(operator, "field", None);
+        hosts.run(seconds(15));
+        assert!(hosts.log.table.published.edition("field").is_none());
+        assert!(
+            !hosts.has_copy(backup, value.value),
+            "open again, with its backup away: {is_away}"
+        );
+    }
+}

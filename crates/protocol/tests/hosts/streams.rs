@@ -268,16 +268,15 @@ fn an_item_that_ends_with_its_first_cursor_is_missed_by_its_keepers() {
     });
 }
 
-#[test]
-fn a_long_stream_that_is_unpublished_is_ended_a_slice_at_a_time() {
-    const ITEMS: u64 = 6000;
-    let mut hosts = Hosts::with(3, &Settings { copies: 1, ..Settings::default() });
-    let handles = Vec::from_iter((0..3).map(|index| hosts.put(index)));
-    (1..3).for_each(|index| hosts.send(index, 0, &[handles[index]], Vec::new()));
+/// Host 0 has written the stream `s`, and each item has a value of every host.
+fn with_a_long_stream(count: usize, items: u64) -> Hosts {
+    let mut hosts = Hosts::with(count, &Settings { copies: 1, ..Settings::default() });
+    let handles = Vec::from_iter((0..count).map(|index| hosts.put(index)));
+    (1..count).for_each(|index| hosts.send(index, 0, &[handles[index]], Vec::new()));
     hosts.run(seconds(1));
     let mut calls = 0;
     let mut ask_all = |hosts: &mut Hosts, request: Ask, handles: &[Handle]| {
-        for party in 0..ITEMS {
+        for party in 0..items {
             let Station { host, publications, streaming, .. } = &mut hosts.all[0];
             let call = Call::Ask { party, request: request.clone(), handles: handles.into() };
             calls += 1;
@@ -285,17 +284,38 @@ fn a_long_stream_that_is_unpublished_is_ended_a_slice_at_a_time() {
         }
         hosts.run(seconds(3));
     };
-    let terms = Terms { keep: ITEMS as u32, cursors: vec!["x".into()], ..Terms::default() };
+    let terms = Terms { keep: items as u32, cursors: vec!["x".into()], ..Terms::default() };
     ask_all(&mut hosts, Ask::OpenWriter { name: "s".into(), terms, is_named: false }, &[]);
     ask_all(&mut hosts, Ask::Append { object: Object::Value(handles[0]), step: None }, &handles);
+    assert_eq!(tickets(&hosts), items as usize);
+    hosts
+}
 
-    let tickets = |hosts: &Hosts| hosts.all[1].host.kept_tickets().len();
+fn tickets(hosts: &Hosts) -> usize {
+    hosts.all[1].host.kept_tickets().len()
+}
+
+#[test]
+fn a_long_stream_that_is_unpublished_is_ended_a_slice_at_a_time() {
+    let mut hosts = with_a_long_stream(3, 6000);
     let (mut left, mut most_at_once) = (tickets(&hosts), 0);
-    assert_eq!(left, ITEMS as usize);
     hosts.change(0, "s", None);
     hosts.run_watching(seconds(3), |hosts| {
         most_at_once = most_at_once.max(std::mem::replace(&mut left, tickets(hosts)) - left);
     });
     assert!(most_at_once <= 3000, "{most_at_once} were ended at once");
     assert_eq!((left, hosts.log.table.published.discards().count()), (0, 0));
+}
+
+/// What is left of bug 6026. Slow answers stand for busy hosts, so that far fewer items show it.
+#[test]
+#[should_panic(expected = "still held after 15 s")]
+fn a_long_stream_of_many_groups_is_ended_within_15_s() {
+    let mut hosts = with_a_long_stream(20, 15_000);
+    hosts.change(0, "s", None);
+    hosts.run_far_from(0, STEP * 20, seconds(15));
+    let late = tickets(&hosts);
+    hosts.run(seconds(3));
+    assert_eq!(tickets(&hosts), 0, "they were never ended");
+    assert_eq!(late, 0, "still held after 15 s");
 }

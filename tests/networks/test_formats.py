@@ -15,7 +15,7 @@ from support import MOORINGS, ROOT
 # Where each version is, the crates whose types it covers, and the digest of those under it.
 # A digest that has been released never changes: raise the version, and replace the pair.
 FORMATS = {
-    "between hosts": ("transport/src/handshake.rs", "*", (43, "65b46587570e7cd7")),
+    "between hosts": ("transport/src/handshake.rs", "*", (44, "4abada727922d2d3")),
     "on a host": ("ipc/src/lib.rs", "arrays client ipc saves types", (30, "3e52245f392dee94")),
 }
 # Saves have a version and samples of their own.

@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// Covers all that nodes say to each other, on links and in the log too.
-pub const VERSION: u16 = 43;
+pub const VERSION: u16 = 44;
 pub const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.

@@ -21,7 +21,7 @@ use crate::{
     label::{Label, Meta, Tail},
     nest::Nests,
     packing::WithBytes,
-    session::{End, Session},
+    session::{End, Session, give_way::give_way},
 };
 
 /// Keeps one value alive, with all that it contains, and its worker too. Dropping it lets go.
@@ -240,6 +240,7 @@ impl Handle {
             }
             Ok(())
         });
+        give_way(self.nbytes());
     }
 
     /// If this goes out of scope before any use or release, its value is held for 3 s more. That is for a
@@ -351,6 +352,10 @@ impl Handle {
             _ => Ok(()),
         });
     }
+}
+
+pub(crate) fn longest(handles: &[&Handle]) -> u64 {
+    handles.iter().map(|handle| handle.nbytes()).max().unwrap_or(0)
 }
 
 impl Drop for Handle {

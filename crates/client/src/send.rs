@@ -17,10 +17,11 @@ use crate::{
     Error, ErrorKind, Handle, Result, Tag, To, Value, Wait, Worker,
     carried::Carried,
     envelope::Envelope,
+    handle::longest,
     nest::Packed,
     packing::{Layout, carried_bytes, pack_nests, write_carried, write_handles},
     put_again::carry_too_much,
-    session::{Outbox, Pending, Session, Step},
+    session::{Outbox, Pending, Session, Step, give_way::give_way},
     task,
     wait::GRACE,
 };
@@ -243,7 +244,9 @@ impl Worker {
             Some(to) if session.has_lease() && is_simple => {
                 let parcel = Parcel { tag, body, handles, nests: &Packed::default() };
                 let stage = &mut Stage { session, staged: None };
-                Ok(matches!(self.offer(to, parcel, None, stage)?, Offer::Sent))
+                let is_sent = matches!(self.offer(to, parcel, None, stage)?, Offer::Sent);
+                give_way(longest(handles));
+                Ok(is_sent)
             }
             _ => Ok(false),
         }

@@ -9,6 +9,7 @@ pub(crate) mod allowance;
 mod aside;
 mod background;
 mod call;
+pub(crate) mod give_way;
 mod heartbeat;
 mod inbox;
 mod lingering;

@@ -13,7 +13,7 @@ use moorings_ipc::{Pin, Request};
 use moorings_shm::{Anchor, Arena, Mark, Readable, Writable, fork};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{End, Session};
+use super::{End, Session, give_way::give_way};
 use crate::{Result, error::nonsense};
 
 /// Letting go of this much memory is worth waking the node for.
@@ -131,11 +131,13 @@ impl Session {
         if self.is_inherited() {
             return;
         }
-        self.pins().arrays.remove(&pin.id);
+        let was_array = self.pins().arrays.remove(&pin.id);
         self.unpin(pin);
         self.pins().live.remove(&pin.id);
         if self.ended().is_some() {
             self.connection.nudge();
+        } else if was_array {
+            give_way(pin.len);
         }
     }
 

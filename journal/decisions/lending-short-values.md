@@ -49,6 +49,9 @@ The rule is the same for every size, so the ends of a long value are now lent to
 **What a paused or unreachable peer costs** is the room of what was sent to it, for 2 to 2.5 s after that is freed. For as long as a socket has the bytes, up to two huge pages at a value's ends then stay in the file uncounted, in place of the copy that the socket would have had.
 A peer that wakes after that reads zeros or the old bytes. Zeros fail their sum, so it logs a warning and asks again.
 
+**At most a sixteenth of a store is out in short loans,** and beyond that values are copied. A model that tested the change found that late receipts let freed values fill a small store.
+Eight threads that put and dropped 1 MB in a store of 16 MiB kept 8.6 MiB resident before lending, 15.3 with it, and 9.6 with this bound.
+
 **A spoilt receipt** no longer ends lending. A needless retransmission [may still be in the source's queue](../runs/checking-lent-pages.md), so such a receipt ends no loan, but the next clean one covers them all.
 With over 4 MiB waiting like that, a connection drops those loans and copies for 30 s. Between namespaces 0.4 to 0.8% of receipts were spoilt, no connection rested, and 4 or 5 values in 6,900 were punched. Behind a `tbf` of 10 Gbit/s there were two rests and 25 punches in one run.
 

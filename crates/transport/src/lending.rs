@@ -48,15 +48,20 @@ impl Lending {
         self.loans.is_empty()
     }
 
-    pub fn is_willing(&self) -> bool {
-        self.loans.len() < MOST_LOANS && self.rests_until.is_none_or(|end| end <= Instant::now())
+    pub fn is_willing(&self, value: &Prefix) -> bool {
+        let is_rested = self.rests_until.is_none_or(|end| end <= Instant::now());
+        self.has_just_lent(value)
+            || (is_rested && self.loans.len() < MOST_LOANS && value.can_lend())
+    }
+
+    fn has_just_lent(&self, value: &Prefix) -> bool {
+        self.loans.back().is_some_and(|loan| loan.pages.is_of(value))
     }
 
     /// Just before a piece of that value is given to the socket.
     pub fn lend_piece(&mut self, value: &Prefix, resent_before_it: Resent) -> &PageLoan {
         self.pieces += 1;
-        let is_same = self.loans.back().is_some_and(|loan| loan.pages.is_of(value));
-        let earlier = if is_same { self.loans.pop_back() } else { None };
+        let earlier = if self.has_just_lent(value) { self.loans.pop_back() } else { None };
         let pages = earlier.map_or_else(|| value.lend_pages(), |loan| loan.pages);
         let (whole_len, last_piece) = (value.whole_len(), self.pieces);
         self.loans.push_back(Loan { pages, whole_len, last_piece, resent_before_it });
@@ -86,19 +91,23 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
+    fn value(store: &Store, len: u64) -> Prefix {
+        store.allocate(len, Room::Saved).unwrap().freeze().prefix(len)
+    }
+
     /// Lends two pieces of a value, and frees it.
     fn send(lending: &mut Lending, store: &Store, resent: Resent) {
-        let value = store.allocate(MIB, Room::Saved).unwrap().freeze().prefix(MIB);
+        let value = value(store, MIB);
         (0..2).for_each(|_| _ = lending.lend_piece(&value, resent));
     }
 
     #[test]
     fn a_receipt_ends_the_loans_that_it_covers_unless_a_packet_may_be_left() {
-        let (mut lending, store) = (Lending::default(), Store::new(16 * MIB).unwrap());
+        let (mut lending, store) = (Lending::default(), Store::new(256 * MIB).unwrap());
         let mut loans_after = |sends, resent_before, (pieces, resent)| {
             (0..sends).for_each(|_| send(&mut lending, &store, resent_before));
             lending.note_receipt(pieces, resent);
-            (lending.loans.len(), lending.is_willing())
+            (lending.loans.len(), lending.is_willing(&value(&store, MIB)))
         };
         assert_eq!(loans_after(2, Some(0), (1, Some(0))), (2, true));
         assert_eq!(loans_after(0, Some(0), (3, Some(0))), (1, true));
@@ -108,5 +117,18 @@ mod tests {
         assert_eq!(loans_after(1, Some(1), (8, Some(1))), (0, true));
         assert_eq!(loans_after(4, Some(1), (16, Some(2))), (4, true));
         assert_eq!(loans_after(1, Some(2), (18, Some(3))), (0, false));
+    }
+
+    #[test]
+    fn short_values_are_copied_while_a_sixteenth_of_the_store_awaits_receipts() {
+        let store = Store::new(32 * MIB).unwrap();
+        let [mut one, mut other] = [(); 2].map(|()| Lending::default());
+        let [begun, short, long] = [MIB, MIB, 5 * MIB].map(|len| value(&store, len));
+        send(&mut one, &store, Some(0));
+        assert!(other.is_willing(&begun));
+        other.lend_piece(&begun, Some(0));
+        assert_eq!([&begun, &short, &long].map(|it| other.is_willing(it)), [true, false, true]);
+        one.note_receipt(2, Some(0));
+        assert!(other.is_willing(&short));
     }
 }

@@ -84,6 +84,7 @@ struct Shared {
     file: MappedFile,
     state: Mutex<State>,
     wake_reclaimer: Condvar,
+    credit: loan::Credit,
 }
 
 struct State {
@@ -135,6 +136,7 @@ impl Store {
                 stopped: false,
             }),
             wake_reclaimer: Condvar::new(),
+            credit: loan::Credit::new(capacity),
         });
         let reclaimer = shared.clone();
         let reclaim = move || reclaimer.reclaim(&is_memory_short);

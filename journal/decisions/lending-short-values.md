@@ -46,11 +46,11 @@ The kernel already knows who refers to a page. To punch part of a huge one it mu
 
 The rule is the same for every size, so the ends of a long value are now lent too, and the test for whole huge pages is gone.
 
-**What a paused or unreachable peer costs** is the room of what was sent to it, for 2 to 2.5 s after that is freed. For as long as a socket has the bytes, up to two huge pages at a value's ends then stay in the file uncounted, in place of the copy that the socket would have had.
+**What a paused or unreachable peer costs** is the memory of what was sent to it, and for a long value the room too, for 2 to 2.5 s after that is freed. For as long as a socket has the bytes, up to two huge pages at a value's ends then stay in the file uncounted, in place of the copy that the socket would have had.
 A peer that wakes after that reads zeros or the old bytes. Zeros fail their sum, so it logs a warning and asks again.
 
-**At most a sixteenth of a store is out in short loans,** and beyond that values are copied. A model that tested the change found that late receipts let freed values fill a small store.
-Eight threads that put and dropped 1 MB in a store of 16 MiB kept 8.6 MiB resident before lending, 15.3 with it, and 9.6 with this bound.
+**A short value's room counts as free at once,** and only its pages wait. At first it was counted until the receipt, which [stalled tight stores](../bugs/6462-a-lent-array-keeps-its-room-until-a-late-receipt.md).
+So that the uncounted memory has a bound, at most a sixteenth of a store is out in short loans, and beyond that values are copied.
 
 **A spoilt receipt** no longer ends lending. A needless retransmission [may still be in the source's queue](../runs/checking-lent-pages.md), so such a receipt ends no loan, but the next clean one covers them all.
 With over 4 MiB waiting like that, a connection drops those loans and copies for 30 s. Between namespaces 0.4 to 0.8% of receipts were spoilt, no connection rested, and 4 or 5 values in 6,900 were punched. Behind a `tbf` of 10 Gbit/s there were two rests and 25 punches in one run.
@@ -69,7 +69,7 @@ Sixteen bound ranks on four hosts exchange 1 MiB with changing consumers. The va
 So the CPU is 13 to 16% less, and the median 10%. The p99 was 9 to 14% less in these runs, but is too noisy to claim.
 
 **We had guessed that a receipt was nearly free.** Our first timing showed no gain at all, 2.09 against 2.13 ms, and its profile had the saving spent on waking the source to read 72 bytes.
-A short value's receipt is now sent with `MSG_MORE`. It leaves with the next frame, or by the kernel's own timer after 0.2 s. One value in 25 is freed before that, and its room is late by up to as much.
+A short value's receipt is now sent with `MSG_MORE`. It leaves with the next frame, or by the kernel's own timer after 0.2 s. One value in 25 is freed before that, and its pages are reused later by up to as much.
 
 **A piece and its frame are just over four full packets,** so each took five. `TCP_CORK` is now on while another piece is ready. Without lending that gained no CPU.
 

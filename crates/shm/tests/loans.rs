@@ -75,8 +75,12 @@ fn a_loan_that_is_never_ended_gives_its_room_back_and_shows_no_other_value() {
         let ((loan, far), place) = (lend(&lent), lent.offset());
         let _kept_by_a_stalled_connection = (!is_dropped).then_some(loan);
         drop(lent);
-        eventually(|| store.usage().used == 3 * LEN as u64);
-        // The store clears fenced stretches in turn, so it is done with that one when it is done with this.
+        eventually(|| {
+            let mut first_byte = [ARRAY];
+            rustix::io::pread(&store, &mut first_byte, place).unwrap();
+            first_byte == [0]
+        });
+        // The store sees to such stretches in turn, so it is done with that one when it is done with this.
         let later = filled(&store, ARRAY);
         drop((later.prefix(0).lend_pages(), later));
         eventually(|| store.usage().used == 3 * LEN as u64 && store.usage().warm >= LEN as u64);
@@ -102,14 +106,15 @@ fn a_huge_page_with_no_value_left_comes_back_from_sockets_that_are_never_read() 
 }
 
 #[test]
-fn bytes_on_their_way_outlive_their_value_and_leave_its_room_warm() {
+fn bytes_on_their_way_outlive_their_value_but_take_no_room_and_leave_its_pages_warm() {
     let (store, [_first, lent, _third, _fourth]) = neighbours();
     let ((loan, far), place) = (lend(&lent), lent.offset());
     drop(lent);
-    assert_eq!(store.usage().used, 4 * LEN as u64);
+    assert_eq!(store.usage().used, 3 * LEN as u64);
+    let _secret = filled(&store, SECRET);
     assert_eq!(read_all(far), [ARRAY; SENT]);
     loan.end();
     let mut next = store.allocate(LEN as u64, Room::Warm).unwrap();
-    assert_eq!((next.offset(), store.usage().used), (place, 4 * LEN as u64));
+    assert_eq!((next.offset(), store.usage().used), (place, 5 * LEN as u64));
     assert!(next.as_mut_slice() == [ARRAY; LEN]);
 }

@@ -150,3 +150,16 @@ fn sum<const IS_KEYED: bool, const IS_CLEAR: bool>(blob: &Blob, bytes: &[u8]) {
         blob.prefix(0).allow_in_clear();
     }
 }
+
+/// Waits until the place of a host's first value can be used again, and says whether it still has these bytes.
+pub fn first_room_comes_back_with(host: &Host, bytes: &[u8]) -> bool {
+    let take = || host.store.allocate(bytes.len() as u64, Room::Warm).filter(|it| it.offset() == 0);
+    eventually(|| is_first_room_punched(host) || take().is_some());
+    take().is_some_and(|mut room| room.as_mut_slice() == bytes)
+}
+
+pub fn is_first_room_punched(host: &Host) -> bool {
+    let mut start = [1; 8];
+    rustix::io::pread(&host.store, &mut start, 0).unwrap();
+    start == [0; 8]
+}

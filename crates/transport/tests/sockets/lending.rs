@@ -73,7 +73,9 @@ fn publish_beside_another(source: &Host, id: ValueId, bytes: &[u8]) -> Blob {
     let huge = 2 * MIB as u64;
     source.store.allocate(huge, Room::Saved).unwrap().prefaulter().prefault(0..huge);
     source.publish(id, bytes);
-    source.blob(&[7; MIB])
+    let neighbour = source.blob(&[7; MIB]);
+    assert_eq!(neighbour.offset(), MIB as u64);
+    neighbour
 }
 
 #[test_fork::test]
@@ -88,7 +90,7 @@ fn a_paused_puller_keeps_no_room_of_a_short_array_and_gets_no_other_value_from_i
     eventually(|| proxy.replies.held.load(SeqCst) > 0);
 
     source.transport.withdraw(id);
-    eventually(|| source.store.usage().used == MIB as u64);
+    eventually(|| source.store.usage().used == MIB as u64 && is_first_room_punched(&source));
     let _successors = [(); 8].map(|()| source.blob(&secret));
 
     proxy.release();
@@ -109,9 +111,7 @@ fn is_left_untouched(serial: u64, requests: Lane) -> bool {
     let _neighbour = publish_beside_another(&source, id, &bytes);
     puller.fetch(id, &bytes, &[proxy.peer]);
     source.transport.withdraw(id);
-    eventually(|| source.store.usage().used == MIB as u64);
-    let room = source.store.allocate(MIB as u64, Room::Warm);
-    room.is_some_and(|mut room| room.as_mut_slice() == bytes)
+    first_room_comes_back_with(&source, &bytes)
 }
 
 #[test_fork::test]

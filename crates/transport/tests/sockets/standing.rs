@@ -7,7 +7,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::Room;
 use moorings_transport::{Errand, Event, Pull};
 use moorings_types::ValueId;
 
@@ -213,25 +212,24 @@ fn the_room_of_a_value_that_has_arrived_is_free_as_soon_as_it_is_withdrawn() {
         let pull = puller.pull_for(Errand::Backup, id, MIB, &source.peer());
         eventually(|| source.transport.send_ahead(id, puller.id));
         puller.expect_bytes(pull, &bytes);
+        let warm = source.store.usage().warm;
         source.transport.withdraw(id);
-        source.store.usage().used == 0
+        source.store.usage().used == 0 && source.store.usage().warm >= warm + MIB as u64
     };
     assert!((1..=20).filter(is_free_at_once).count() >= 10);
 }
 
 #[test_fork::test]
 fn a_receipt_is_read_though_nothing_more_is_sent() {
-    let pair = Pair::new(Lane::default());
     // Otherwise the room would come back with fresh pages. On a busy machine it may, now and then.
     let stays_warm = |serial| {
+        let pair = Pair::new(Lane::default());
         let (id, bytes) = pair.publish(serial, MIB);
         let pull = pair.expect(id, MIB);
         pair.send_ahead(id);
         pair.source.transport.withdraw(id);
         pair.puller.expect_bytes(pull, &bytes);
-        eventually(|| pair.source.store.usage().used == 0);
-        let room = pair.source.store.allocate(MIB as u64, Room::Warm);
-        room.is_some_and(|mut room| room.as_mut_slice() == bytes)
+        first_room_comes_back_with(&pair.source, &bytes)
     };
     assert!((1..5).any(stays_warm));
 }

@@ -105,7 +105,6 @@ impl Handle {
     pub fn fetch(&self, wait: Wait) -> Result<Fetched> {
         self.worker().admit(&[self], wait)?;
         let opener = Opener::of(self)?;
-        moorings_shm::trial::mark(18, self.first_id().to_bits(), 0);
         let started = self.start_fetch(None)?;
         let _haste =
             matches!(&started, Started::Asked(call) if !call.is_answered()).then(task::haste);
@@ -113,9 +112,7 @@ impl Handle {
             Started::Asked(call) => Started::Asked(call.spin(self.nbytes())?),
             carried => carried,
         };
-        let fetched = self.finish_whole(started, &opener, wait);
-        moorings_shm::trial::mark(19, self.first_id().to_bits(), 0);
-        fetched
+        self.finish_whole(started, &opener, wait)
     }
 
     /// [`Fetched::inner`], for which only the bytes of carried handles move.
@@ -196,12 +193,6 @@ impl Handle {
                 self.session().tell(&Request::Fetched(listed), false);
             }
             return Ok(Started::Asked(answered));
-        }
-        if slab.is_none()
-            && let Some(listed) = self.session().request(|_| self.listed())?
-            && let Some(buffer) = crate::own_bytes::fetch(self.worker(), listed)?
-        {
-            return Ok(Started::Carried(buffer));
         }
         let call = |handle| Call::Fetch { handle, slab: slab.cloned() };
         if let Some(call) = self.session().start_if(|| Ok(self.listed()?.map(call)))? {

@@ -31,7 +31,6 @@ mod handle;
 mod label;
 pub mod layers;
 mod nest;
-mod own_bytes;
 mod packing;
 pub mod plain;
 mod published;

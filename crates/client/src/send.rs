@@ -243,11 +243,7 @@ impl Worker {
             Some(to) if session.has_lease() && is_simple => {
                 let parcel = Parcel { tag, body, handles, nests: &Packed::default() };
                 let stage = &mut Stage { session, staged: None };
-                let is_sent = matches!(self.offer(to, parcel, None, stage)?, Offer::Sent);
-                if is_sent {
-                    crate::own_bytes::push(session, to.node, handles);
-                }
-                Ok(is_sent)
+                Ok(matches!(self.offer(to, parcel, None, stage)?, Offer::Sent))
             }
             _ => Ok(false),
         }

@@ -33,7 +33,6 @@ pub enum Input {
     /// Gets no reply while the node is not a member.
     Unpublish(String, Commander, mpsc::Sender<Result<Outcome, Failure>>),
     RoomFreed,
-    Line(ValueId, moorings_shm::Blob),
     Disk(DiskEvent),
     Attach {
         socket: UnixStream,

@@ -235,11 +235,6 @@ pub enum Request<'a> {
     MovedBodies(u64),
     /// Whether the mailbox is to stay full if it is, since it is not the program that empties it.
     HoldMailbox(bool),
-    /// The worker has read this value into its [`Notice::Room`], and checked it by these sums.
-    Filled {
-        value: ValueId,
-        sums: Vec<moorings_types::KeyedSum>,
-    },
 }
 
 impl Request<'_> {
@@ -400,18 +395,6 @@ pub enum Notice {
     LogTrouble(Option<String>),
     /// Senders wait for the room of the worker's unread bodies. It should move those to its own memory.
     MoveBodies,
-    /// The first attempt of this put has that id and that backup.
-    Backup(CallId, ValueId, NodeId),
-    /// The worker is to bring this value itself, if it fetches it.
-    Room(ValueId, Loaned),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Loaned {
-    pub to_write: Pin,
-    pub to_read: Pin,
-    /// Absent if the worker has been lent the line that the bytes are on.
-    pub ask: Option<NodeId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -44,8 +44,6 @@ pub(crate) struct Notices {
     pub peers: Peers,
     pub log_trouble: Option<String>,
     pub should_move_bodies: bool,
-    pub backups: FxHashMap<CallId, (moorings_types::ValueId, moorings_types::NodeId)>,
-    pub rooms: FxHashMap<moorings_types::ValueId, moorings_ipc::Loaned>,
 }
 
 impl Notices {
@@ -68,8 +66,6 @@ impl Notices {
             peers: Peers::default(),
             log_trouble: None,
             should_move_bodies: false,
-            backups: FxHashMap::default(),
-            rooms: FxHashMap::default(),
         }
     }
 
@@ -101,8 +97,6 @@ impl Notices {
                 self.note_gone(peer, session);
             }
             Notice::NameInDoubt(peer) => self.peers.doubt_name_of(peer),
-            Notice::Backup(put, value, node) => _ = self.backups.insert(put, (value, node)),
-            Notice::Room(value, room) => _ = self.rooms.insert(value, room),
             Notice::MoveBodies => self.should_move_bodies = true,
             Notice::Replaced => session.replaced.store(true, Relaxed),
             Notice::LogTrouble(trouble) => self.log_trouble = trouble,

@@ -139,7 +139,7 @@ impl Session {
         }
     }
 
-    pub fn unpin(&self, pin: Pin) {
+    pub(super) fn unpin(&self, pin: Pin) {
         if !self.is_disconnected() {
             let request = Request::Unpin(pin.id);
             let _ = self.with_outbox(|outbox| outbox.push(&request, pin.len >= LARGE_BYTES));

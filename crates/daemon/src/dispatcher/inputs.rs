@@ -44,12 +44,6 @@ impl Dispatcher {
             Input::Unpublish(name, commander, reply) => {
                 self.names.unpublish((name, commander), reply, &mut self.host, self.now);
             }
-            Input::Line(value, blob) if self.copies.lines.awaits(value) => {
-                self.vigil.note_end(self.now);
-                self.call_handler().note_pull(value);
-                self.on_pulled(value, blob);
-            }
-            Input::Line(..) => {}
             Input::RoomFreed => self.next_chores = self.now,
             Input::Disk(event) => {
                 self.copies.on_disk_event(event, &mut self.host, self.now);

@@ -114,8 +114,7 @@ impl Dispatcher {
                 }
             }
             (Request::Written { pin, bytes, sum }, _) => {
-                self.workers.note_written(worker, pin, bytes, sum)?;
-                self.copies.lines.write_whole_values();
+                self.workers.note_written(worker, pin, bytes, sum)?
             }
             (Request::AllowInClear(pin), _) => self.workers.allow_in_clear(worker, pin)?,
             (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,
@@ -133,13 +132,6 @@ impl Dispatcher {
             (Request::Fetched(handle), Some(node)) => node.note_fetched(handle),
             (Request::MovedBodies(bytes), _) => self.workers.note_moved_bodies(worker, bytes)?,
             (Request::HoldMailbox(is_held), _) => self.workers.hold_mailbox(worker, is_held)?,
-            (Request::Filled { value, sums }, _) => {
-                if let Some(blob) = self.copies.lines.on_filled(worker, value, &sums) {
-                    // The rank has its pin, and needs none on its shelf.
-                    self.copies.pushes.take_awaited(value);
-                    self.on_pulled(value, blob);
-                }
-            }
             (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }

@@ -54,7 +54,6 @@ pub struct Copies {
     /// While there are these, the pulls of parts join them.
     pub parts: Option<Bundles>,
     pub pushes: Pushes,
-    pub lines: super::lines::Lines,
     transport: Arc<Transport>,
     here: Here,
     spills: Option<Spills>,
@@ -103,7 +102,6 @@ impl Copies {
             admission: Admission::new(space, disk, BODY_RESERVE_BYTES),
             parts: None,
             pushes: Pushes::default(),
-            lines: Default::default(),
             spills,
             link_pulls: LinkPulls::new(transport.clone()),
             transport,
@@ -162,7 +160,7 @@ impl Copies {
 
     /// Whether [`Self::report_backups`] or [`Self::review_link_pulls`] may have work.
     pub fn needs_chores(&self) -> bool {
-        !self.lines.is_empty() || !self.backups.is_empty() || !self.link_pulls.is_empty()
+        !self.backups.is_empty() || !self.link_pulls.is_empty()
     }
 
     pub fn report_backups(&mut self, host: &mut Host) {
@@ -239,9 +237,6 @@ impl Copies {
         host: &mut Host,
     ) {
         self.admission.want(value, size, sources, purpose, awake_time());
-        if self.lines.awaits(value) {
-            return;
-        }
         if let Some(room) = self.link_pulls.stop(value) {
             return self.start_pull(value, room, None, host);
         }
@@ -290,8 +285,6 @@ impl Copies {
             room.as_mut_slice().copy_from_slice(&bytes);
             return self.on_pulled(value, room.freeze(), host);
         }
-        let (purpose, _) = self.admission.wanted(value).expect("it has just been admitted");
-        let Some(room) = self.lines.take(value, purpose, room) else { return };
         let asked = match self.admission.wanted(value) {
             Some((Purpose::Fetch | Purpose::Prefetch, _)) => {
                 self.link_pulls.start(value, room, self.admission.sources_of(value), host)
@@ -321,11 +314,7 @@ impl Copies {
         }
     }
 
-    pub fn review_link_pulls(&mut self, now: Time, host: &mut Host) {
-        for value in self.lines.take_late() {
-            self.admission.give_back(value);
-            self.seek(value, 0, host);
-        }
+    pub fn review_link_pulls(&mut self, now: Time, host: &Host) {
         for (value, room) in self.link_pulls.take_late(now) {
             self.start_pull(value, room, None, host);
         }
@@ -442,7 +431,6 @@ impl Copies {
     }
 
     fn stop_pull(&mut self, value: ValueId) {
-        self.lines.stop(value);
         self.link_pulls.stop(value);
         if let Some(pull) = self.pulls.remove(&value) {
             self.pulled_by.remove(&pull.id());

@@ -1,7 +1,6 @@
 //! The bytes on this host: the shared memory, the copies that fill it, and the disk behind it.
 
 pub mod copies;
-pub mod lines;
 mod link_pulls;
 pub mod memory;
 pub mod pushes;

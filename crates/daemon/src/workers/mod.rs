@@ -170,10 +170,6 @@ impl Workers {
         self.sessions.get(&worker).is_some_and(Session::is_member)
     }
 
-    pub fn pid_of(&self, worker: WorkerId) -> Option<u32> {
-        Some(self.sessions.get(&worker)?.pid)
-    }
-
     pub fn name_of(&self, worker: WorkerId) -> Option<String> {
         self.sessions.get(&worker)?.name.clone()
     }

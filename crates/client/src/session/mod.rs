@@ -9,6 +9,7 @@ pub(crate) mod allowance;
 mod aside;
 mod background;
 mod call;
+pub(crate) mod give_way;
 mod heartbeat;
 mod inbox;
 mod lingering;
@@ -408,7 +409,8 @@ impl Session {
             }
             match listening.take() {
                 Some((heard, key)) if std::ptr::eq(heard, signal) => {
-                    signal.wait(key, timer.next_sleep(what)?)
+                    signal.wait(key, timer.next_sleep(what)?);
+ if moorings_shm::trial::on(2) { std::thread::yield_now(); }
                 }
                 // A poll must not listen.
                 _ if wait.has_run_out() => _ = timer.next_sleep(what)?,

@@ -9,7 +9,7 @@ use crate::{
     Buffer, Handle, Result, Slab, Wait, Worker,
     error::{nonsense, refused},
     packing::mingle,
-    session::{Pending, give_way::give_way},
+    session::Pending,
     task,
 };
 
@@ -112,7 +112,7 @@ impl Handle {
             Started::Asked(call) => Started::Asked(call.spin(self.nbytes())?),
             carried => carried,
         };
-        self.finish_whole(started, &opener, wait).inspect(|_| give_way(self.session(), self.nbytes()))
+        self.finish_whole(started, &opener, wait)
     }
 
     /// [`Fetched::inner`], for which only the bytes of carried handles move.
@@ -179,7 +179,6 @@ impl Handle {
             return Err(refused(format!("bytes {span:?} are not within a value of {nbytes}")));
         }
         let buffer = self.start_fetch(Some(slab))?.finish(self.worker(), wait)?;
-        give_way(self.session(), slab.packed_bytes());
         let is_either =
             [slab.packed_bytes(), span.end - span.start].contains(&(buffer.len() as u64));
         is_either.then_some(buffer).ok_or_else(|| nonsense("a slab's size"))
@@ -242,7 +241,6 @@ impl Worker {
             };
             answered.push((handle, opener, fetch));
         }
-        give_way(self.session(), handles.iter().map(|handle| handle.nbytes()).max().unwrap_or(0));
         // Only now, so that a worker that is expelled while it waits has taken no pin.
         let answered = answered.into_iter();
         answered.map(|(handle, opener, fetch)| handle.finish_whole(fetch, &opener, wait)).collect()

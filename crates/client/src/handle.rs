@@ -224,10 +224,6 @@ impl Handle {
 
     /// Lets go now. Any further use fails, and doing this again does nothing.
     pub fn release(&self) {
-        self.release_now();
-        crate::session::give_way::give_way_if(13, self.session(), self.nbytes());
-    }
-    fn release_now(&self) {
         if self.is_dropped() {
             return;
         }

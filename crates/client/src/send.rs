@@ -243,9 +243,7 @@ impl Worker {
             Some(to) if session.has_lease() && is_simple => {
                 let parcel = Parcel { tag, body, handles, nests: &Packed::default() };
                 let stage = &mut Stage { session, staged: None };
-                let is_sent = matches!(self.offer(to, parcel, None, stage)?, Offer::Sent);
-                crate::session::give_way::give_way_if(11, session, handles.iter().map(|it| it.nbytes()).max().unwrap_or(0));
-                Ok(is_sent)
+                Ok(matches!(self.offer(to, parcel, None, stage)?, Offer::Sent))
             }
             _ => Ok(false),
         }

@@ -198,7 +198,7 @@ pub fn is_running() -> bool {
 /// For a call that is about to wait for its node. A task has none, since its thread goes on with other work.
 /// Nor has a bound rank, which would only pass its own node.
 pub(crate) fn haste() -> Option<moorings_shm::Haste> {
-    (!is_running() && (moorings_shm::trial::on(4) || !crate::copy::is_bound_to_a_core())).then(moorings_shm::Haste::begin)?
+    (!is_running() && !crate::copy::is_bound_to_a_core()).then(moorings_shm::Haste::begin)?
 }
 
 fn with_running<T>(then: impl FnOnce(&Running) -> T) -> Option<T> {

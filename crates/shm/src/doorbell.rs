@@ -6,8 +6,7 @@
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    sync::{Arc, atomic::Ordering::{Relaxed, SeqCst}},
-    time::Duration,
+    sync::atomic::Ordering::{Relaxed, SeqCst},
 };
 
 use rustix::{
@@ -16,7 +15,6 @@ use rustix::{
 };
 
 use crate::{
-    boottime,
     descriptors::{Opened, brand, is_branded},
     mapping::{Shareable, Shared},
     sync::{AtomicU32, fence},
@@ -37,11 +35,6 @@ struct Sleep {
     state: AtomicU32,
     /// Not zero if the node has lately found cores that nobody wants.
     has_idle_cores: AtomicU32,
-    /// How many short values it is sending or receiving.
-    transfers: AtomicU32,
-    /// When the last of those began, in microseconds that wrap around.
-    last_began_us: AtomicU32,
-    calls: AtomicU32,
 }
 
 const WAKE_BITS: u32 = 0b11;
@@ -55,7 +48,7 @@ unsafe impl Shareable for Sleep {}
 /// [`has_work`](crate::NodeSession::has_work), sleep only if none has, and [`disarm`](Self::disarm).
 pub struct Doorbell {
     event: OwnedFd,
-    sleep: Arc<Shared<Sleep>>,
+    sleep: Shared<Sleep>,
     sleep_file: OwnedFd,
 }
 
@@ -63,7 +56,7 @@ impl Doorbell {
     pub fn new() -> io::Result<Self> {
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let (sleep, sleep_file) = Shared::create("moorings-doorbell")?;
-        Ok(Self { event, sleep: Arc::new(sleep), sleep_file })
+        Ok(Self { event, sleep, sleep_file })
     }
 
     /// What a worker needs to make a [`Bellpull`].
@@ -86,14 +79,6 @@ impl Doorbell {
         self.sleep.has_idle_cores.store(are_idle.into(), Relaxed);
     }
 
-    pub fn set_calls(&self, calls: usize) {
-        self.sleep.calls.store(calls as u32, Relaxed);
-    }
-
-    pub fn traffic(&self) -> Traffic {
-        Traffic(self.sleep.clone())
-    }
-
     /// Makes the descriptor unready again. An edge-triggered poller need not call this.
     pub fn clear(&self) {
         let _ = rustix::io::read(&self.event, &mut [0; 8]);
@@ -103,26 +88,6 @@ impl Doorbell {
 impl AsFd for Doorbell {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.event.as_fd()
-    }
-}
-
-/// Where any of the node's threads shows the workers that it is moving a short value.
-pub struct Traffic(Arc<Shared<Sleep>>);
-
-/// Counts until it is dropped.
-pub struct Transfer(Arc<Shared<Sleep>>);
-
-impl Traffic {
-    pub fn begin(&self) -> Transfer {
-        self.0.transfers.fetch_add(1, Relaxed);
-        self.0.last_began_us.store(boottime().as_micros() as u32, Relaxed);
-        Transfer(self.0.clone())
-    }
-}
-
-impl Drop for Transfer {
-    fn drop(&mut self) {
-        self.0.transfers.fetch_sub(1, Relaxed);
     }
 }
 
@@ -142,12 +107,6 @@ impl Bellpull {
 
     pub(crate) fn has_idle_cores(&self) -> bool {
         self.sleep.has_idle_cores.load(Relaxed) != 0
-    }
-
-    pub(crate) fn is_moving_values(&self, begun_within: Duration) -> bool {
-        let began_us = self.sleep.last_began_us.load(Relaxed);
-        let age_us = (boottime().as_micros() as u32).wrapping_sub(began_us);
-        (self.sleep.transfers.load(Relaxed) > 0 || crate::trial::on(10) && self.sleep.calls.load(Relaxed) > 0) && u128::from(age_us) < begun_within.as_micros()
     }
 
     /// Makes system calls only if the node sleeps, wants to hear, and has not been told yet.

@@ -349,11 +349,6 @@ impl WorkerSession {
         self.bell.has_idle_cores()
     }
 
-    /// Whether the node is sending or receiving short values, and began one so recently.
-    pub fn is_node_moving_values(&self, begun_within: Duration) -> bool {
-        self.bell.is_moving_values(begun_within)
-    }
-
     pub fn open(file: BorrowedFd, bell: Bellpull) -> io::Result<WorkerEnds> {
         let session = Arc::new(Self {
             shared: Shared::open(file, READ_WRITE)?,

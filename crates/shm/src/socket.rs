@@ -117,27 +117,12 @@ pub fn is_retransmitting(stream: &std::net::TcpStream) -> bool {
 
 /// How many segments a TCP connection has sent again. `None` if the kernel does not say.
 pub fn segments_resent(socket: impl AsFd) -> Option<u32> {
-    // As far as `tcpi_total_retrans`.
-    tcp_info::<26>(socket).map(|info| info[25])
-}
-
-/// Whether a TCP connection is open, has sent all that it was given, and is not waiting for a timer to send any again.
-pub fn has_sent_all(socket: impl AsFd) -> bool {
-    const ESTABLISHED: u8 = 1;
-    // As far as `tcpi_notsent_bytes`.
-    tcp_info::<37>(socket).is_some_and(|info| {
-        let [state, _, timeouts, _] = info[0].to_ne_bytes();
-        (state, timeouts, info[36]) == (ESTABLISHED, 0, 0)
-    })
-}
-
-/// Its first so many words.
-fn tcp_info<const WORDS: usize>(socket: impl AsFd) -> Option<[u32; WORDS]> {
-    let mut info = [0_u32; WORDS];
+    // `tcp_info`, as far as `tcpi_total_retrans`.
+    let mut info = [0_u32; 26];
     let mut len = size_of_val(&info) as libc::socklen_t;
     let (descriptor, into) = (socket.as_fd().as_raw_fd(), info.as_mut_ptr().cast());
     // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes.
     let failed =
         unsafe { libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, into, &raw mut len) };
-    (failed == 0 && len as usize == size_of_val(&info)).then_some(info)
+    (failed == 0 && len as usize == size_of_val(&info)).then_some(info[25])
 }

@@ -21,7 +21,6 @@ use crate::{
     path,
     peers::Lane,
     question, server,
-    standing::inlets::Inlet,
 };
 
 /// Connections that have not yet proved themselves. Beyond this the oldest is closed, but one that
@@ -101,10 +100,6 @@ async fn admit(
         }
         Purpose::Reversed(lane) => {
             membership.pool(greeting.from).take_reversed(lane, session.into_channel());
-        }
-        Purpose::Standing => {
-            let pool = membership.pool(greeting.from);
-            Inlet::new(shared, greeting.from).listen(session.into_channel().into(), pool);
         }
         Purpose::Question => {
             let event = |question, answer| Event::Question { question, answer };

@@ -68,8 +68,6 @@ pub enum Purpose {
     /// Like `Question` and `Bulk`, for a [salvage](crate::salvage), so whoever the two are.
     SalvageTable,
     SalvageValues,
-    /// The dialer sends values [unasked](crate::standing).
-    Standing,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -21,6 +21,12 @@ pub struct Request {
 }
 
 impl Request {
+    /// Whether a value that was sent ahead answers this. Both ends must judge alike.
+    pub fn is_for_all_of(&self, value: ValueId, len: u64) -> bool {
+        (self.value, self.offset, self.len) == (value, 0, len)
+            && !matches!(self.route, Route::Slab(_))
+    }
+
     /// One that tries the way to a peer must not wait behind this node's own pulls from it.
     pub fn needs_turn(&self) -> bool {
         !matches!(self.route, Route::Padding | Route::TimeZeros { .. })
@@ -69,7 +75,8 @@ pub enum Reply {
     },
     /// Ask this node for what this pull of its is getting.
     Follow(NodeId, PullId),
-    /// A whole value of this length follows. It is all that a source says on a [standing](crate::standing) connection.
+    /// A whole value of this length follows unasked. If the next request is for all of it, this is
+    /// its reply. Otherwise the reply comes after it.
     Ahead(ValueId, u64),
     /// To a ping, with all that the node has sent and received of values.
     Pong {
@@ -80,10 +87,6 @@ pub enum Reply {
         micros: Option<u32>,
     },
 }
-
-/// From the other end of a standing connection, for each value that it throws away.
-#[derive(Serialize, Deserialize)]
-pub struct Unwanted;
 
 /// Goes before each piece.
 #[derive(Serialize, Deserialize)]

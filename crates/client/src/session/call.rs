@@ -155,7 +155,7 @@ impl Pending<'_> {
     /// Stays awake for a moment, if a call about so many bytes is likely to be answered in that. Where cores
     /// are wanted, each yield would give up a whole turn.
     pub fn spin(self, bytes: u64) -> Result<Self> {
-        if self.session.shared.has_idle_cores() || (crate::copy::is_bound_to_a_core() && !moorings_shm::trial::on(1)) {
+        if self.session.shared.has_idle_cores() || crate::copy::is_bound_to_a_core() {
             spin_until(bytes, || self.is_answered())?;
         }
         Ok(self)

@@ -9,7 +9,6 @@ pub(crate) mod allowance;
 mod aside;
 mod background;
 mod call;
-pub(crate) mod give_way;
 mod heartbeat;
 mod inbox;
 mod lingering;
@@ -409,8 +408,7 @@ impl Session {
             }
             match listening.take() {
                 Some((heard, key)) if std::ptr::eq(heard, signal) => {
-                    signal.wait(key, timer.next_sleep(what)?);
- if moorings_shm::trial::on(2) { std::thread::yield_now(); }
+                    signal.wait(key, timer.next_sleep(what)?)
                 }
                 // A poll must not listen.
                 _ if wait.has_run_out() => _ = timer.next_sleep(what)?,

@@ -92,7 +92,6 @@ impl Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         self.session.take_back(self.pin);
- super::give_way::give_way_if(12, &self.session, self.pin.len);
     }
 }
 

@@ -179,7 +179,6 @@ impl Dispatcher {
         self.vigil.lasts(now)
     }
 
-    pub fn open_calls(&self) -> usize { self.calls.count() }
     pub fn are_cores_idle(&self) -> bool {
         self.vigil.are_cores_idle()
     }

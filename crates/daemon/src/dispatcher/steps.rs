@@ -97,7 +97,7 @@ impl Dispatcher {
                 self.call_handler().review_progress();
                 let host = &mut self.host;
                 self.copies.review_repairs(now, host);
-                self.copies.review_first_tries(now, host);
+                self.copies.review_link_pulls(now, host);
                 self.copies.report_backups(host);
                 self.copies.mend_files(host);
             }

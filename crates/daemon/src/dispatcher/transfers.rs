@@ -51,7 +51,7 @@ impl Transfers {
 
 impl Dispatcher {
     pub(super) fn move_bytes(&mut self, inputs: &mpsc::Receiver<Input>) {
-        let is_busy = self.transfers.is_busy(self.now) || self.calls.count() > BUSY_CALLS || moorings_shm::trial::on(0);
+        let is_busy = self.transfers.is_busy(self.now) || self.calls.count() > BUSY_CALLS;
         self.transfers.tasks.set_busy(is_busy);
         if self.transfers.tasks.have_work() {
             self.write_to_workers();

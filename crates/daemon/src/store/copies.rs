@@ -64,8 +64,6 @@ pub struct Copies {
     pulled_by: FxHashMap<PullId, ValueId>,
     /// The last bytes that came ahead of their pull.
     ahead: Option<(ValueId, Body)>,
-    /// Those whose pulls may be waiting for bytes that are coming unasked.
-    expected: Vec<ValueId>,
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     /// The largest in memory, as of the first time in this turn that anyone asked.
@@ -112,7 +110,6 @@ impl Copies {
             pulls: FxHashMap::default(),
             pulled_by: FxHashMap::default(),
             ahead: None,
-            expected: Vec::new(),
             backups: Vec::new(),
             largest: OnceCell::new(),
             mends: Mends::default(),
@@ -161,9 +158,9 @@ impl Copies {
         self.largest.take();
     }
 
-    /// Whether [`Self::report_backups`] or [`Self::review_first_tries`] may have work.
+    /// Whether [`Self::report_backups`] or [`Self::review_link_pulls`] may have work.
     pub fn needs_chores(&self) -> bool {
-        !self.backups.is_empty() || !self.link_pulls.is_empty() || !self.expected.is_empty()
+        !self.backups.is_empty() || !self.link_pulls.is_empty()
     }
 
     pub fn report_backups(&mut self, host: &mut Host) {
@@ -297,13 +294,6 @@ impl Copies {
         asked.unwrap_or_else(|room| self.start_pull(value, room, None, host));
     }
 
-    /// Just before the message that has that host pull the value.
-    pub fn send_ahead(&self, value: ValueId, to: NodeId, host: &mut Host) {
-        if self.transport.send_ahead(value, to) {
-            host.send_short(to, Short::Coming(value));
-        }
-    }
-
     pub fn on_short(&mut self, from: NodeId, short: Short, host: &mut Host) {
         match short {
             Short::Wanted { value, token } => {
@@ -314,7 +304,6 @@ impl Copies {
                 let bytes = blob.map_or(&[][..], |blob| blob.as_slice()).into();
                 host.send_short(from, Short::Given { value, token, bytes });
             }
-            Short::Coming(value) => self.transport.expect(value, from),
             Short::Given { value, token, bytes } => {
                 match self.link_pulls.finish(value, token, &bytes) {
                     Some(Ok(blob)) => self.on_pulled(value, blob, host),
@@ -325,9 +314,7 @@ impl Copies {
         }
     }
 
-    /// Turns to an ordinary pull wherever a link's answer, or bytes that were to come unasked, are late.
-    pub fn review_first_tries(&mut self, now: Time, host: &Host) {
-        self.expected.retain(|value| self.pulls.get(value).is_some_and(Pull::still_waits));
+    pub fn review_link_pulls(&mut self, now: Time, host: &Host) {
         for (value, room) in self.link_pulls.take_late(now) {
             self.start_pull(value, room, None, host);
         }
@@ -463,7 +450,6 @@ impl Copies {
             Some(bundle) => self.transport.pull_in(bundle, value, room, peers),
             None => self.transport.pull_for(errand(value, host), value, room, peers),
         };
-        self.expected.extend(pull.still_waits().then_some(value));
         self.pulled_by.insert(pull.id(), value);
         self.pulls.insert(value, pull);
         if purpose == Purpose::Backup && size >= LEAST_REPORTED_BYTES {

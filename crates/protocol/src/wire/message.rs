@@ -274,7 +274,7 @@ pub enum Load {
     Stopping,
 }
 
-/// What drivers say on the link about the pull of a short value.
+/// A driver's pull of a short value, made on the link.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Short {
     Wanted {
@@ -287,8 +287,6 @@ pub enum Short {
         token: u64,
         bytes: Body,
     },
-    /// The sender's transport has begun to send this value unasked. The message that calls for it follows.
-    Coming(ValueId),
 }
 
 impl Message {

@@ -310,7 +310,7 @@ pub async fn send_zeros(channel: &mut Channel) -> io::Result<()> {
     Ok(())
 }
 
-/// It is for no bytes of any value.
+/// It is for no bytes of any value, so none that was sent ahead can pass for its answer.
 pub(super) fn request(route: Route) -> (Request, Option<&'static [u8]>) {
     (Request { value: ValueId::new(GroupId(0), 0), offset: 0, len: 0, route }, None)
 }

@@ -133,10 +133,10 @@ async fn receive_all(
     for (request, _) in &requests {
         let reply = match first.take() {
             Some(reply) => reply,
-            None => timeout(patience, connection.channel.receive()).await??,
+            None => timeout(patience, connection.reply_to(request)).await??,
         };
         let bundled = pulls.pop_front().expect("each request has its pull");
-        if !matches!(reply, Reply::Sending) {
+        if !matches!(reply, Reply::Sending | Reply::Ahead(..)) {
             // As a rule it has just been freed, and the pull is about to be cancelled.
             bundled.leave();
         } else if let Some((pull, into)) = bundled.take() {

@@ -57,7 +57,7 @@ With over 4 MiB waiting like that, a connection drops those loans and copies for
 
 ## What each change gave
 
-Sixteen bound ranks on four hosts exchange 1 MiB with changing consumers. The variants took turns every eight steps within a run, without LTO, while others used the machine's other 16 cores. Each row adds to the last, and has three runs.
+All timings are from before standing connections, whose receipts go at once and are read when a value is freed. Sixteen bound ranks on four hosts exchange 1 MiB with changing consumers. The variants took turns every eight steps within a run, without LTO, while others used the machine's other 16 cores. Each row adds to the last, and has three runs.
 
 | | the nodes' CPU, ms | p50, ms |
 | --- | --- | --- |
@@ -103,18 +103,18 @@ At 16 MiB, which was lent already, sharing packets took the CPU from 16.0 to 15.
 
 ## The tests
 
-Each rule was taken out in turn, and `shm/tests/loans.rs` and `transport/tests/sockets/lending.rs` were run. They use real sockets and a huge page with neighbours.
+Each rule was taken out in turn, and `shm/tests/loans.rs`, `transport/tests/sockets/lending.rs` and two tests of standing connections were run. They use real sockets and a huge page with neighbours.
 
 | taken out | tests that failed |
 | --- | --- |
 | the punch | 5 |
-| looking whether the punch worked, so that the rule is the one for long values | 3 |
+| looking whether the punch worked, so that the rule is the one for long values | 2 |
 | the limit of 2 s | 1 |
 | taking back the whole huge page | 1 |
 | the check of a receipt's seal | 1 |
-| sending receipts | 2 |
+| sending receipts | 4 |
 
-They passed twenty times on busy cores with delayed threads. Two records of clients' calls under 54 faults, one of them in tight stores, found nothing in 189,000 calls. Only a unit test covers spoilt receipts.
+They passed twenty times on busy cores with delayed threads. Three records of clients' calls under 88 faults, two of them in small stores and the last after the fix of bug 6462, found nothing in 260,000 calls. Only a unit test covers spoilt receipts.
 
 One new test failed at first, and showed that **a packet which has been read can still refer to its pages.** The kernel hands it back to the core that sent it, which frees it only with its next packet. That is why the whole huge page is taken back when it can be.
 

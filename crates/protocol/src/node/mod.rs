@@ -513,7 +513,7 @@ impl Node {
             Message::Progress(word) => cx.emit(Event::Progress { from, word }),
             Message::NoRoom(value) => self.on_refusal(from, value),
             Message::GiveWay(value) => self.puts.on_asked_to_give_way(value),
-            Message::FoundRoom(value) => self.puts.on_found_room(&mut self.cx, from, value),
+            Message::FoundRoom(value) => self.puts.on_found_room(&self.cx, from, value),
             Message::Answer { token, are_there, lost } => {
                 self.copies.note_lost_on_disk(&lost);
                 self.ticket_calls.on_answer(cx, token, are_there, &lost)

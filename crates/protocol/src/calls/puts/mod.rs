@@ -113,10 +113,6 @@ impl Put {
         self.resumed.or(self.attempts.last().copied())
     }
 
-    fn is_refused(&self, attempt: ValueId) -> bool {
-        self.refusals.iter().any(|(value, _)| *value == attempt)
-    }
-
     fn latest_backups(&self, cx: &Context) -> Vec<NodeId> {
         let group = self.latest().map(|value| &cx.view().groups[&value.group()]);
         group.into_iter().flat_map(Group::followers).collect()
@@ -223,25 +219,16 @@ impl Puts {
 
     /// For one whose group has been repaired into one rack meanwhile, or was chosen while the others were away.
     fn replace_attempt(&mut self, cx: &mut Context, key: CallKey, value: ValueId) {
-        let was_latest = self.put(key).latest() == Some(value);
-        self.forget_attempt(key, value);
+        self.attempts.remove(&value);
+        let put = self.put(key);
+        let was_latest = put.latest() == Some(value);
+        put.attempts.retain(|other| *other != value);
+        put.refusals.retain(|(other, _)| *other != value);
+        put.resumed.take_if(|other| *other == value);
         if was_latest {
             self.attempt(cx, key);
         }
         cx.signal(Signal::EndPut(value, None));
-    }
-
-    fn end_attempt(&mut self, cx: &mut Context, key: CallKey, value: ValueId) {
-        self.forget_attempt(key, value);
-        cx.signal(Signal::EndPut(value, None));
-    }
-
-    fn forget_attempt(&mut self, key: CallKey, value: ValueId) {
-        self.attempts.remove(&value);
-        let put = self.put(key);
-        put.attempts.retain(|other| *other != value);
-        put.refusals.retain(|(other, _)| *other != value);
-        put.resumed.take_if(|other| *other == value);
     }
 
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
@@ -340,26 +327,16 @@ impl Puts {
         self.attempts.get(&attempt).map(|(key, _)| *key)
     }
 
-    /// Two backups that pull a long value would each have half of this host's link, so one attempt ends.
-    pub fn on_found_room(&mut self, cx: &mut Context, backup: NodeId, value: ValueId) {
-        let Some(&(key, _)) = self.attempts.get(&value) else { return };
-        let put = self.put(key);
-        put.refusals.remove(&(value, backup));
-        put.must_give_way = false;
-        let Some(since) = put.long_since.filter(|_| !put.is_refused(value)) else { return };
-        let is_going =
-            |it: &ValueId| *it != value && !put.is_refused(*it) && put.hedge_at.is_some();
-        match put.latest().filter(is_going) {
-            Some(_) if since + cx.settings().hedge_after <= cx.now() => {
-                return self.end_attempt(cx, key, value);
+    pub fn on_found_room(&mut self, cx: &Context, backup: NodeId, value: ValueId) {
+        if let Some(&(key, _)) = self.attempts.get(&value) {
+            let put = self.put(key);
+            put.refusals.remove(&(value, backup));
+            put.must_give_way = false;
+            if put.long_since.is_some() && put.refusals.iter().all(|(other, _)| *other != value) {
+                (put.resumed, put.long_since) = (Some(value), Some(cx.now()));
+                self.set_hedge(key, Some(cx.now() + patience(cx, LONG_PUT_BYTES)));
             }
-            // Its refusal may be on its way.
-            Some(newer) => self.end_attempt(cx, key, newer),
-            None => {}
         }
-        let put = self.put(key);
-        (put.resumed, put.long_since) = (Some(value), Some(cx.now()));
-        self.set_hedge(key, Some(cx.now() + patience(cx, LONG_PUT_BYTES)));
     }
 
     pub fn ask_to_give_way(&mut self, cx: &mut Context, owner: NodeId, value: ValueId) {
@@ -930,7 +907,7 @@ mod tests {
             refused.push((backup, value));
         }
         let (backup, value) = refused[0];
-        puts.on_found_room(&mut cx, backup, value);
+        puts.on_found_room(&cx, backup, value);
         puts.abandon_if_refused(&mut cx, CALL);
         assert!(refused.len() > 1 && puts.is_open(CALL));
         puts.on_no_room(&mut cx, backup, value);
@@ -950,33 +927,31 @@ mod tests {
         let (backup, first) = latest(&puts, &cx);
         puts.on_no_room(&mut cx, backup, first);
         let (other, second) = latest(&puts, &cx);
-        puts.on_found_room(&mut cx, backup, first);
-        assert_eq!(cx.signals().pop(), Some(Signal::EndPut(second, None)));
+        puts.on_found_room(&cx, backup, first);
         puts.on_no_room(&mut cx, other, second);
         let backups = [[backup], [other]];
         for is_pulling in [true, true, true, false] {
-            assert_eq!(puts.puts[&CALL].attempts, [first]);
+            assert_eq!(puts.puts[&CALL].attempts, [first, second]);
             cx.set_time(puts.next_timer().unwrap());
             is_pulling.then(|| puts.on_pulling(&cx, backup));
             puts.install(&mut cx);
             puts.advance(&mut cx, |value| &backups[usize::from(value == second)]);
         }
-        assert_eq!(puts.puts[&CALL].attempts.len(), 2);
+        assert_eq!(puts.puts[&CALL].attempts.len(), 3);
     }
 
-    /// Bug 6432.
+    /// Bug 6463. The one that is under way may be crawling.
     #[test]
-    fn a_backup_that_finds_room_late_does_not_pull_beside_one_that_is_under_way() {
+    fn a_backup_that_finds_room_late_races_one_that_is_under_way() {
         let (mut puts, mut cx) = (Puts::new(0), context(A));
         puts.install(&mut cx);
         puts.begin(&mut cx, CALL, 2 << 30, &[]);
         let (backup, first) = (puts.puts[&CALL].latest_backups(&cx)[0], puts.first_attempt(CALL));
         puts.on_no_room(&mut cx, backup, first.unwrap());
-        let (second, hedge_at) = (puts.puts[&CALL].attempts[1], puts.next_timer());
-        cx.set_time(cx.now() + cx.settings().hedge_after);
-        puts.on_found_room(&mut cx, backup, first.unwrap());
-        assert_eq!(cx.signals().pop(), first.map(|it| Signal::EndPut(it, None)));
-        assert_eq!((&puts.puts[&CALL].attempts[..], puts.next_timer()), (&[second][..], hedge_at));
+        let both = puts.puts[&CALL].attempts.clone();
+        cx.set_time(cx.now() + cx.settings().hedge_after * 2);
+        puts.on_found_room(&cx, backup, first.unwrap());
+        assert_eq!((&puts.puts[&CALL].attempts, both.len()), (&both, 2));
     }
 
     #[test]

@@ -68,7 +68,7 @@ These gave nothing beyond the noise, in two runs each:
 - It says `Short::Coming` on the link, just before `Keep` or `Expect`. With no connection free it says nothing, and the value is pulled. In the stepping load 98 to 99% of values went unasked, and none was late or thrown away.
 - The receiver admits the value as before. Its pull asks nobody and has no thread. The thread that sees the first bytes begins it, with that connection as the reply to its first request. So checksums, stalled writers, slow sources and second sources are all the pull's old code.
 - A pull that has waited 10 ms gets a thread at the next chores. It asks another source after the usual patience, and the same source after 0.4 s. That outlasts a lost packet, since on a full link only the bytes sent count.
-- Bytes that no pull wants are thrown away, and their source then sends that peer nothing unasked for 1 s.
+- Bytes that no pull wants are thrown away, and that peer must then ask for 64 times as many ([bug 6464](../bugs/6464-refused-values-cross-a-link-twice.md)).
 - A connection gets a value only if TCP says that it is open and has sent all that it had. That bounds what a slow or paused peer is sent, with no answer for each value.
 - Nothing watches the source's end, so a receipt wakes nobody. It is read when the value is freed ([bug 6461](../bugs/6461-unread-receipts-keep-freed-room.md)).
 
@@ -116,5 +116,5 @@ Of the nodes' CPU, the data threads take about 0.5 ms for a transfer, and the lo
 ## Tests
 
 `transport/tests/sockets/standing.rs` has the orders in which the word, the pull and the bytes can come, and what happens when any is missing, damaged, cut short or held up. It passed twenty runs on busy cores with delayed threads.
-Three tests went with the guessing: that a pull passes over another value, the budget for wrong guesses, and that a source which has lost a race can send ahead again. The other five were rewritten for the new calls.
+Two tests went with the guessing: that a pull passes over another value, and that a source which has lost a race can send ahead again. The other six were rewritten for the new calls.
 A record of clients' requests under faults had no objection in two runs of the draft, with 37 and 19 faults. The second had stores of 100 MiB, and faults that were aimed at links.

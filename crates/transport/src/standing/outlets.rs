@@ -27,8 +27,8 @@ use crate::{
 };
 
 const MOST: usize = SHORT_PULLS_AT_ONCE;
-/// A peer that has thrown a value away has no room, or is behind. For this long it must ask for what it wants.
-const REST: Duration = Duration::from_secs(1);
+/// A peer that has thrown a value away has no room, or is behind. It must then ask for this many times as much.
+const ASKED_PER_WASTED: u64 = 64;
 /// It may be that only the peer can dial.
 const BETWEEN_FAILED_DIALS: Duration = Duration::from_secs(10);
 /// A peer has as a rule read a value by then.
@@ -47,12 +47,15 @@ struct State {
     has_missed: bool,
     is_dialling: bool,
     no_dial_until: Option<Instant>,
-    rests_until: Option<Instant>,
+    /// How many more bytes the peer must ask for.
+    debt: u64,
 }
 
 struct Outlet {
     channel: Box<Channel>,
     used_at: Instant,
+    /// Of the values that it has carried. Each that is thrown away counts as that long.
+    longest: u64,
     _place: OwnedSemaphorePermit,
 }
 
@@ -69,15 +72,15 @@ pub fn offer(
     to: NodeId,
     (value, here): (ValueId, watch::Receiver<Prefix>),
 ) -> bool {
-    let pool = membership.pool(to);
-    let mut outlet = match pool.outlets.take(pool.path.through().is_none()) {
+    let (pool, len) = (membership.pool(to), here.borrow().whole_len());
+    let mut outlet = match pool.outlets.take(len, pool.path.through().is_none()) {
         Ok(outlet) => outlet,
         Err(place) => {
             place.into_iter().for_each(|place| dial(shared, membership, to, place));
             return false;
         }
     };
-    let job = shared.crew(Lane::Short).take_on(here.borrow().whole_len(), Seat::LOOP);
+    let job = shared.crew(Lane::Short).take_on(len, Seat::LOOP);
     let shared = shared.clone();
     job.runner.clone().spawn(async move {
         let sending = serve::send_ahead(&shared, &mut outlet.channel, value, here);
@@ -108,19 +111,25 @@ fn dial(
         state.is_dialling = false;
         state.no_dial_until = session.is_none().then_some(now + BETWEEN_FAILED_DIALS);
         let channel = session.map(|session| Box::new(session.into_channel()));
-        state.idle.extend(channel.map(|channel| Outlet { channel, used_at: now, _place: place }));
+        state.idle.extend(channel.map(|channel| Outlet {
+            channel,
+            used_at: now,
+            longest: 0,
+            _place: place,
+        }));
     });
 }
 
 impl Outlets {
     /// Failing that, it may give the place for another, which must then be dialled. A detour has none, since each
     /// would take two of the third's open files.
-    fn take(&self, is_direct: bool) -> Result<Outlet, Option<OwnedSemaphorePermit>> {
+    fn take(&self, len: u64, is_direct: bool) -> Result<Outlet, Option<OwnedSemaphorePermit>> {
         let (mut state, now) = (lock(&self.state), Instant::now());
         if !is_direct {
             state.idle.clear();
         }
-        if !is_direct || state.rests_until.is_some_and(|end| now < end) {
+        if !is_direct || state.debt > 0 {
+            state.debt = state.debt.saturating_sub(len);
             return Err(None);
         }
         // The latest has the widest window. But while the peer may be reading it, a value would wait behind that.
@@ -128,7 +137,7 @@ impl Outlets {
         let mut by_merit = (0..read).rev().chain(read..state.idle.len());
         let free = by_merit.find(|index| state.idle[*index].channel.has_sent_all());
         if let Some(outlet) = free.and_then(|index| state.idle.remove(index)) {
-            return Ok(outlet);
+            return Ok(Outlet { longest: outlet.longest.max(len), ..outlet });
         }
         let is_due = std::mem::replace(&mut state.has_missed, true)
             && !state.is_dialling
@@ -141,23 +150,23 @@ impl Outlets {
     fn put_back(&self, mut outlet: Outlet) {
         outlet.channel.unwatch();
         let mut state = lock(&self.state);
-        if outlet.read_answers(&mut state.rests_until).is_ok() {
+        if outlet.read_answers(&mut state.debt).is_ok() {
             state.idle.push_back(Outlet { used_at: Instant::now(), ..outlet });
         }
     }
 
     /// For a value that has been freed, whose room would otherwise wait for them.
     pub fn read_receipts(&self) {
-        let State { idle, rests_until, .. } = &mut *lock(&self.state);
-        idle.retain_mut(|it| !it.channel.has_loans() || it.read_answers(rests_until).is_ok());
+        let State { idle, debt, .. } = &mut *lock(&self.state);
+        idle.retain_mut(|it| !it.channel.has_loans() || it.read_answers(debt).is_ok());
     }
 
     /// Reads what has come on the idle ones. It closes those that have ended or are stuck, and all but one of
     /// those that have long been idle.
     pub fn look(&self) {
-        let State { idle, rests_until, .. } = &mut *lock(&self.state);
+        let State { idle, debt, .. } = &mut *lock(&self.state);
         idle.retain_mut(|it| {
-            it.read_answers(rests_until).is_ok()
+            it.read_answers(debt).is_ok()
                 && (it.used_at.elapsed() < STALL_LIMIT || it.channel.has_sent_all())
         });
         while idle.len() > 1 && idle[0].used_at.elapsed() >= IDLE_LIMIT {
@@ -167,9 +176,9 @@ impl Outlets {
 }
 
 impl Outlet {
-    fn read_answers(&mut self, rests_until: &mut Option<Instant>) -> io::Result<()> {
+    fn read_answers(&mut self, debt: &mut u64) -> io::Result<()> {
         while let Some(Unwanted) = self.channel.try_receive()? {
-            *rests_until = Some(Instant::now() + REST);
+            *debt = debt.saturating_add(self.longest * ASKED_PER_WASTED);
         }
         Ok(())
     }

@@ -36,8 +36,9 @@ impl Pair {
         (id, bytes)
     }
 
+    /// Each offer makes up for a little of what has been thrown away.
     fn send_ahead(&self, id: ValueId) {
-        eventually(|| self.source.transport.send_ahead(id, self.puller.id));
+        eventually(|| (0..64).any(|_| self.source.transport.send_ahead(id, self.puller.id)));
     }
 
     fn expect(&self, id: ValueId, len: usize) -> Pull {
@@ -158,17 +159,21 @@ fn one_that_nobody_wants_is_passed_over_and_keeps_no_memory() {
     assert_eq!(pair.proxy.requests.ended.load(SeqCst), 0);
 }
 
+/// Bug 6464.
 #[test_fork::test]
-fn a_source_rests_once_its_peer_throws_values_away() {
+fn values_that_are_thrown_away_waste_few_bytes() {
+    const OFFERS: usize = 400;
     let pair = Pair::new(Lane::default());
-    let (id, _) = pair.publish(1, 1);
+    let (mut sent, (id, _)) = (0, pair.publish(1, MIB));
     pair.send_ahead(id);
-    // A connection that is merely in use is free again at once.
-    let is_refused = |_| {
-        thread::sleep(Duration::from_millis(10));
-        !pair.source.transport.send_ahead(id, pair.puller.id)
-    };
-    eventually(|| (0..30).all(is_refused));
+    for _ in 0..OFFERS {
+        eventually(|| pair.passed() > (sent + 1) * MIB);
+        pair.puller.transport.expect(id, pair.source.id);
+        sent += usize::from(pair.source.transport.send_ahead(id, pair.puller.id));
+        thread::sleep(Duration::from_millis(1));
+    }
+    assert!(sent <= 8 + OFFERS / 64, "{sent} were sent");
+    pair.send_ahead(id);
 }
 
 #[test_fork::test]

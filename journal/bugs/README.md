@@ -961,14 +961,14 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 5941: a reader of a step waits for a silent host, though the backup has its tiles](5941-a-step-waits-for-a-silent-owner.md) **Open.**
 - [Bug 6001: among over 64 hosts, one late answer switches safe mail off](6001-one-late-answer-switches-safe-mail-off.md)
 - [Bug 6002: with no fault, puts keep both copies in one rack](6002-puts-stay-in-one-rack-beside-full-ones.md)
-- [Bug 6003: mail is given to a deputy that is known to be slow](6003-mail-goes-to-a-slow-deputy.md)
+- [Bug 6003: mail is given to a deputy that is known to be slow](6003-mail-goes-to-a-slow-deputy.md) **Open.**
 - [Bug 6004: `dumps` does not wait for mail during an election](6004-dumps-does-not-wait-during-an-election.md)
 - [Bug 6021: a confirmed save of many cursors can never be loaded](6021-a-save-of-many-cursors-never-loads.md)
 - [Bug 6022: writers that open at once stop the log for good](6022-writers-that-open-at-once-stop-the-log.md)
 - [Bug 6023: new cursors on a long stream stall every host](6023-new-cursors-on-a-long-stream.md)
 - [Bug 6024: beside long streams, a salvage takes live hosts for silent](6024-a-salvage-takes-live-hosts-for-silent.md)
 - [Bug 6025: slow plots end a writer that drops](6025-slow-plots-end-a-dropping-writer.md) **Open.**
-- [Bug 6026: removing a long stream stops its host](6026-removing-a-long-stream-stops-its-host.md)
+- [Bug 6026: removing a long stream stops its host](6026-removing-a-long-stream-stops-its-host.md) **Open.**
 - [Bug 6027: `status` leaves out streams in silence](6027-status-leaves-out-streams.md)
 - [Bug 6028: an awaited item's body fails for good after a short pause](6028-an-awaited-body-fails-for-good.md)
 - [Bug 6029: a rank's death leaves a model with a plan and a writer hanging](6029-a-death-leaves-a-plan-and-a-writer-hanging.md)
@@ -1031,7 +1031,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6150: a host behind a long queue is expelled](6150-a-host-behind-a-long-queue-is-expelled.md) **Open.**
 - [Bug 6161: a rack that is cut off confirms puts, which die with it](6161-a-cut-off-rack-confirms-puts.md)
 - [Bug 6162: `dumps` and `close` return before messages that a cut then loses](6162-close-returns-before-mail-that-a-cut-loses.md)
-- [Bug 6163: puts and publishes fail behind other workers' short messages](6163-calls-fail-behind-short-messages.md)
+- [Bug 6163: puts and publishes fail behind other workers' short messages](6163-calls-fail-behind-short-messages.md) **Open.**
 - [Bug 6164: a stop loses last copies, beside a host that is drained and empty](6164-a-stop-gives-up-beside-a-drained-host.md)
 - [Bug 6165: a salvage of names in doubt loads with no word](6165-a-salvage-in-doubt-loads-in-silence.md)
 - [6166: a lock that holds on one host lets a job start before a save](6166-a-lock-that-holds-on-one-host.md)
@@ -1043,7 +1043,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6173: the read of a small item waits for a whole repair](6173-a-read-waits-for-a-whole-repair.md) **Open.**
 - [Bug 6174: a team waits for a node whose process has ended](6174-a-team-waits-for-an-ended-node.md) **Open.**
 - [Bug 6176: a damaged spilled copy still counts 10 s later](6176-a-damaged-spill-still-counts.md)
-- [Bug 6177: a loaded ticket is open again after two deaths](6177-a-loaded-ticket-is-open-again.md)
+- [Bug 6177: a loaded ticket is open again after two deaths](6177-a-loaded-ticket-is-open-again.md) **Open.**
 - [Bug 6181: a limit on memory above a container is missed](6181-a-limit-above-a-container.md)
 - [6182: a host under two names stops the job](6182-a-host-under-two-names.md)
 - [Bug 6201: safe messages are dropped while their deputy is forwarding them](6201-forwards-are-dropped-while-they-arrive.md)
@@ -1060,7 +1060,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6241: the drain of a host with a failed disk never ends](6241-a-drain-beside-a-failed-disk.md)
 - [Bug 6242: the stop of a host with a failed disk loses its sound values too](6242-a-stop-beside-a-failed-disk.md)
 - [Bug 6243: a salvage waits 5 s for each value on a hung disk](6243-a-salvage-waits-on-a-hung-disk.md)
-- [6244: a hung sync keeps other hosts from saving the job](6244-a-hung-sync-keeps-other-hosts-from-saving.md)
+- [6244: a hung sync keeps other hosts from saving the job](6244-a-hung-sync-keeps-other-hosts-from-saving.md) **Open.**
 - [Bug 6245: a thousand saves in one directory can't be loaded](6245-a-thousand-prefixes-cannot-be-loaded.md)
 - [Bug 6246: a spill disk that spoils every copy is never given up](6246-a-disk-that-spoils-every-copy.md)
 - [Bug 6247: a replaced writer's `close` reports success](6247-a-replaced-writers-close-reports-success.md)
@@ -1105,3 +1105,8 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6373: a salvage waits 5 s for each last copy on a hung disk](6373-last-copies-on-a-hung-disk.md) **Open.**
 - [Bug 6374: a rank that has written on a silent host looks late](6374-a-rank-on-a-silent-host-looks-late.md) **Open.**
 - [Bug 6381: long messages that wait fill their senders' own store](6381-waiting-bodies-fill-their-senders-store.md) **Open.**
+- [Bug 6431: puts wait for a group that nobody asks for](6431-puts-wait-for-a-group-that-nobody-asks-for.md)
+- [Bug 6433: a put waits a second before backups move](6433-a-put-waits-a-second-before-backups-move.md)
+- [Bug 6451: a fetch that overtakes its push asks two sources](6451-a-fetch-that-overtakes-its-push-asks-two-sources.md)
+- [Bug 6462: a lent array keeps its room until a late receipt](6462-a-lent-array-keeps-its-room-until-a-late-receipt.md)
+- [Bug 6463: a slow backup keeps a long put from one that has found room](6463-a-slow-backup-keeps-a-long-put-from-one-that-found-room.md)

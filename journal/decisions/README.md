@@ -100,6 +100,7 @@
 - [Streams](streams.md). One state machine in the log's table, who waits where, and its checks.
 - [The queue's rate](the-queues-rate.md). A queue's rate is set by its readers' round trips through the log. Running the log on its connections' thread gave 26%.
 - [What a repeat is](what-a-repeat-is.md). How a stream tells a repeated call from another item or state, without a checksum of every tile.
+- [What a write of 40 fields costs](cost-of-a-step.md). A tile's order is worked out once for each shape. That wins back 0.11 ms of a write of 40 fields, and the rest of a reported 1.3 ms did not repeat.
 
 ## The client's rules
 
@@ -127,6 +128,7 @@
 - [Fewer views, and cheaper ones](cheap-views.md). What made views in an all-to-all, and 2,000 simulated hosts.
 - [Full stores](full-stores.md). Three rules that stalled short values beside a huge one, and two designs that lost.
 - [Learned backups](learned-backups.md). One transfer for a plain put, its bounds, and what it does to the odds of loss.
+- [Lending short values](lending-short-values.md). Lending arrays of 256 KiB to 4 MiB takes a seventh off the nodes' CPU, once a receipt wakes nobody. The store makes it safe.
 - [Lent pages, and cheaper cold ones](lent-pages.md). Lending with a receipt, sums in the copying threads, and huge pages that interrupt nobody.
 - [Many hosts](many-hosts.md). What went from all to all, and how 512 nodes collapsed on busy cores.
 - [Many values and handles](many-values.md). Every long pass in slices, and what still grows with the load.
@@ -135,6 +137,7 @@
 - [Opening a group without the log](opening-groups.md). An owner opens a group with no leader, and the log records it later.
 - [Ordinary Python at full load, and who gets the cores](ordinary-python.md). Why `ensemble` is slow, a decoder that runs no Python, the owner's lists as tables, and what the scheduler's groups do.
 - [Page tables, and long values](page-tables.md). A protection key in place of `mprotect`, huge pages, and eight stripes.
+- [Ranks that move their own bytes](ranks-that-move-their-own-bytes.md). A rank that writes and reads its own sockets took off 30%, but the node's threads gained nearly all of that on the same connections.
 - [Ranks that step together](burst.md). Ranks that step together: the load, its floors and its profile.
 - [Removing direct delivery, and getting the rate back](removing-direct-delivery.md). What gave the full load its rate back, and the trials that did not.
 - [Room ahead, in huge pages](room-ahead.md). Why no room is leased, and reused pages are made huge instead.
@@ -148,6 +151,7 @@
 - [The fused put and send](fused.md). How a put's future travels, delivery with a pin, and why delivery by the backup was not kept.
 - [The pages of a handoff](pages-of-a-handoff.md). Where the workers' CPU beyond f7ed91f's goes. Ordering functions gained under 2% with LTO, and reusing buffers and reading ahead gained nothing.
 - [The small values in a burst](small-values-in-a-burst.md). A flat profile, and four trials with no gain.
+- [The tail of ranks that step together](stepping-ranks.md). Why the slowest of ranks that step together wait for the scheduler's tick, and why a bound rank yields at the end of a call.
 - [The threads of a node](threads-of-a-node.md). An idle host takes 13 process ids in place of 20, and what stops 1,024 and 2,000 nodes on one machine now.
 - [The trips of a put](trips-of-a-put.md). What each trip through a loop costs a put, why urgent output leaves first, and why ready room and leases do not pay.
 - [Where one exchange's microseconds go](cold-hops.md). Where one exchange's microseconds go, through each interface.

@@ -63,7 +63,7 @@ fn last_sum(written: &[u8], sum_of: Option<SumOf>) -> Option<Sum> {
 }
 
 fn copy_in_pieces(
-    mut whole: Piece,
+    whole: Piece,
     session: &Session,
     parts: &[&[u8]],
     wait: Wait,
@@ -71,9 +71,7 @@ fn copy_in_pieces(
 ) -> Result<()> {
     let len = total_len(parts) as usize;
     let (pieces, per_stripe) = (cut_into_pieces(parts), stripes::len_for(len) / PIECE_BYTES);
-    let runs = stripes::of(len).flat_map(stripes::runs);
-    let mut in_turn =
-        Vec::from_iter(runs.map(|run| (run.start / PIECE_BYTES, whole.split_off(run.len()))));
+    let mut in_turn = Vec::from_iter(whole.split(PIECE_BYTES).zip(&pieces).enumerate());
     // All the stripes grow together, however few threads there are, so each connection has work.
     in_turn.sort_by_key(|(index, _)| index % per_stripe);
     let unstarted = Mutex::new(in_turn.into_iter());
@@ -95,18 +93,14 @@ fn copy_in_pieces(
         }
         place.write_uncached(piece).map(|()| note(index, total_len(piece) as usize, None))
     };
-    let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| {
-        let mut copy_run = |(first, mut run): (usize, Piece)| {
-            // The pages of an expelled worker's put have gone back, and it must not bring them in again.
-            // Nor may a child that was forked between pieces go on, since the room is not kept for it.
-            let mut check = || between_pieces().and_then(|()| session.check());
-            check().and_then(|()| run.bring_in().map_err(no_memory))?;
-            (first..).zip(run.split(PIECE_BYTES)).try_for_each(|(index, place)| {
-                check().and_then(|()| write(index, place, &pieces[index]).map_err(no_memory))
-            })
-        };
-        let outcome = std::iter::from_fn(next).try_for_each(&mut copy_run);
-        outcome.inspect_err(|_| while next().is_some() {})
+    let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
+        let Some((index, (place, piece))) = next() else { return Ok(()) };
+        // The pages of an expelled worker's put have gone back, and it must not bring them in again.
+        // Nor may a child that was forked between pieces go on, since the room is not kept for it.
+        between_pieces()
+            .and_then(|()| session.check())
+            .and_then(|()| write(index, place, piece).map_err(no_memory))
+            .inspect_err(|_| while next().is_some() {})?;
     };
     thread::scope(|scope| {
         // A thread that can't be started just leaves more for the others.

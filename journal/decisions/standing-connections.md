@@ -118,3 +118,4 @@ Of the nodes' CPU, the data threads take about 0.5 ms for a transfer, and the lo
 `transport/tests/sockets/standing.rs` has the orders in which the word, the pull and the bytes can come, and what happens when any is missing, damaged, cut short or held up. It passed twenty runs on busy cores with delayed threads.
 Two tests went with the guessing: that a pull passes over another value, and that a source which has lost a race can send ahead again. The other six were rewritten for the new calls.
 A record of clients' requests under faults had no objection in two runs of the draft, with 37 and 19 faults. The second had stores of 100 MiB, and faults that were aimed at links.
+It had none with the final code either, in a run with 31 faults. An earlier run of that seed was void, since the disk filled and the recording worker died of it.

@@ -1108,5 +1108,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6431: puts wait for a group that nobody asks for](6431-puts-wait-for-a-group-that-nobody-asks-for.md)
 - [Bug 6433: a put waits a second before backups move](6433-a-put-waits-a-second-before-backups-move.md)
 - [Bug 6451: a fetch that overtakes its push asks two sources](6451-a-fetch-that-overtakes-its-push-asks-two-sources.md)
+- [Bug 6461: unread receipts keep the room of freed arrays](6461-unread-receipts-keep-freed-room.md)
 - [Bug 6462: a lent array keeps its room until a late receipt](6462-a-lent-array-keeps-its-room-until-a-late-receipt.md)
 - [Bug 6463: a slow backup keeps a long put from one that has found room](6463-a-slow-backup-keeps-a-long-put-from-one-that-found-room.md)
+- [Bug 6464: values that a full backup refuses cross the link twice](6464-refused-values-cross-a-link-twice.md)

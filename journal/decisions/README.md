@@ -139,6 +139,7 @@
 - [Page tables, and long values](page-tables.md). A protection key in place of `mprotect`, huge pages, and eight stripes.
 - [Ranks that move their own bytes](ranks-that-move-their-own-bytes.md). A rank that writes and reads its own sockets took off 30%, but the node's threads gained nearly all of that on the same connections.
 - [Ranks that step together](burst.md). Ranks that step together: the load, its floors and its profile.
+- [Real sizes in full stores](real-sizes-in-full-stores.md). Moves that begin when a put waits, and huge pages that are made in runs.
 - [Removing direct delivery, and getting the rate back](removing-direct-delivery.md). What gave the full load its rate back, and the trials that did not.
 - [Room ahead, in huge pages](room-ahead.md). Why no room is leased, and reused pages are made huge instead.
 - [Room is granted before a body moves](room-for-long-bodies.md). Why a receiver's host grants room before a long body moves, and how that is kept from making new deadlocks.
@@ -146,6 +147,7 @@
 - [Sealing a draft](sealing-drafts.md). Cold addresses until the seal, then warm pages.
 - [Short puts](short-puts.md). One call, bytes on the link, and why no room is leased ahead.
 - [Small savings in a handoff](small-savings.md). Arrays by peer gained 1% of the loops, and the TLB flushes were an effect of stolen time.
+- [Standing connections](standing-connections.md). Short values go unasked on connections that stand open for that. Taking the loops out of the chain as well gained little, and was not kept.
 - [Stripes from 4 MiB, and a thread for each](shorter-stripes.md). Stripes from 4 MiB, and why not eight of them.
 - [The CPU of a handoff, and the queue that it makes](cpu-of-a-handoff.md). Why the cores stay at 30, and a line of wake-ups that was removed.
 - [The fused put and send](fused.md). How a put's future travels, delivery with a pin, and why delivery by the backup was not kept.

@@ -81,7 +81,7 @@ It is the commit "Try holding a bound rank while its node moves values, among ot
 ## Chosen
 
 A thread that is bound to one core yields once at the end of each send, fetch, drop and unpin of a value of over 32 KB (`client/session/give_way.rs`). **By itself that takes 16 to 22% off the p99,** and nothing off the median.
-A yield costs one system call if nobody wants the core. If the program has a second thread there, each would give away a whole turn, so yields may take a tenth of the time.
+A yield costs one system call if nobody wants the core. Yields may take a tenth of the time. If the program has a second thread there, each would give away a whole turn, so two such turns in a row stop the yielding for 5 s ([bug 6471](../bugs/6471-a-bound-worker-gives-its-turn-to-a-busy-thread.md)).
 In the trial the end of a put yielded too. It does not now, since `put_async` and a team's writer should return as soon as they have copied. Workers that are not bound do not yield either: under `counts` each yield would give up a turn to another worker.
 
 **The other quick gain was not kept.** To neither spin nor move bytes on the loop gave up to 4% of the median before the standing connections, and nothing sure after them. A lone exchange needs both, so it would have been one more rule.

@@ -14,6 +14,10 @@ The smallest cluster that answers it is the main job's own: 1,000 workers on 60 
 **2. Do stepping ranks whose consumers change look on real links as they do on loopback?** There they take about twice as long as plain sockets, and most of that is hops between threads.
 On a link whose round trip is 2 ms, what counts may be the number of trips in series. Four machines answer it, as `bound` has four hosts. Sixteen of the sixty stay for it, as four groups, so that no one machine decides the answer.
 
+**3. Where does the time go after the changes for stepping ranks, and do standing connections gain 15% by themselves on real links?** They stay only if they do.
+On one machine the main job waits for cores, and no link is ever full, so neither can be read there. Three builds take turns in rotating order, three times: ac44cf98, 90fb543c, and the same without standing connections.
+It needs the same sixty machines for `counts`, and sixteen for `bound`. Those sixteen are others this time, so that both loads can run at once, and they go back as soon as `bound` has ended.
+
 ## The answers
 
 1. **The typical exchange takes twice its limit, and 1.45 times what plain sockets take beside it.** Nearly nine tenths of it is in two transfers, while over half of the cores are idle. The p99 is 13 times the limit, and belongs to machines whose cores were stolen.

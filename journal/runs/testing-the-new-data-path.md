@@ -1,6 +1,6 @@
 ---
 topic: Knowing that it works
-summary: "Lent pages and standing connections gave no wrong, lost or leaked byte under faults. Four regressions in room and speed were found and fixed, and one test has no successor."
+summary: "Lent pages and standing connections gave no wrong, lost or leaked byte under faults. Four regressions in room and speed were found and fixed, and one removed test has no successor."
 ---
 
 # Testing the new data path
@@ -59,7 +59,7 @@ A seed does not fix the faults, which also depend on timing. These were the obje
 **Pickles in the clear.** Four hosts of 48 MiB put marked arrays, `bytes` and pickles in turn, and gave up many puts after 10 or
 50 ms. Hosts were paused, cut off, slowed to 8 Mbit/s, or lost their large packets or their acknowledgements, each for longer than a
 loan's grace. The switch copied every packet as it passed. In five runs, 190,000 packets had an array's mark and none had a
-pickle's; the tap missed 13 of a million packets. With `--encrypt-values` a sixth run had neither mark. Every fetch was right, no store
+pickle's; the tap missed 13 of a million packets. With `--encrypt-values` a sixth run had neither mark. Every value fetched was right, no store
 passed 54 MiB, and all were under 16 MiB 6 s after the end.
 
 An earlier run did show 37 packets with a pickle's mark. Its tap was a plain packet socket, which keeps a packet's pages and reads them
@@ -88,7 +88,7 @@ These verdicts come from reading. No build was broken on purpose to try them.
 | The test of bug 5771 | Yes. It was changed with the cause of 6463, and is now as it was. |
 | The new tests of loans and receipts, as the fix of 6462 changed them | Yes. `used` now falls at once, so they wait for the pages themselves. |
 | The slow link's test in `links.rs`, the long stream's in `streams.rs`, the hung sync's in `test_disks.py`, and the layouts' scene | Yes. Their code only moved into helpers. |
-| The judges of the audit and the check | A `close` that raises used to end the client. It is now recorded, and is excused only if it is `Timeout` or `Expelled` and a fault explains it. That excuse is new, and each judge has a test that it is not given without a fault. |
+| The judges of the audit and the check | A `close` that raises used to end the client, and is now recorded. The check excuses it only for a fault at a receiver or at home, which is as strict. The audit's first rule was **not**, since any worker's fault excused it. [Another tester](testing-room-and-slow-links.md) found that, and this one had missed it. |
 
 ## Leads that there was no time for
 

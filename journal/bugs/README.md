@@ -1112,3 +1112,5 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6462: a lent array keeps its room until a late receipt](6462-a-lent-array-keeps-its-room-until-a-late-receipt.md)
 - [Bug 6463: a slow backup keeps a long put from one that has found room](6463-a-slow-backup-keeps-a-long-put-from-one-that-found-room.md)
 - [Bug 6464: values that a full backup refuses cross the link twice](6464-refused-values-cross-a-link-twice.md)
+- [Bug 6471: a bound worker gives its turn to a busy thread](6471-a-bound-worker-gives-its-turn-to-a-busy-thread.md)
+- [Bug 6472: the audit excuses any `close` that raises near a fault](6472-the-audit-excuses-any-close-near-a-fault.md)

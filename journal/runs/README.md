@@ -19,7 +19,9 @@
 - [Nine seeds that failed, and three joins that go unread](unread-joins.md). One id for two nodes, and three joins that the simulator's judge misread.
 - [Separate machines](separate-machines.md). The load and the faults across a real network.
 - [Suspicions](suspicions.md). What became of each.
+- [Testing the changes to room, slow links and bound ranks](testing-room-and-slow-links.md). A tester's attempts on the changes to room, slow links and bound ranks, and its verdicts on the tests that changed.
 - [Testing the fixes after ac44cf98](testing-the-fixes-after-ac44cf98.md). Three rounds of testers on the fixes after ac44cf98, and what the first whole run of the tests found.
+- [Testing the new data path](testing-the-new-data-path.md). Lent pages and standing connections gave no wrong, lost or leaked byte under faults. Four regressions in room and speed were found and fixed, and one removed test has no successor.
 - [Tests that fail now and then](rare-failures.md). Running the suite on too few cores, and the bugs that it showed.
 - [The audit](audit.md). Every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
 - [The baseline](baseline.md). The figures of the first build that worked.

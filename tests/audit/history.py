@@ -104,11 +104,11 @@ class History:
         is_down = any(fault.kind == "log-down" for fault in self.near(start, end))
         return is_down or answering <= len(silent) or answering < self.run.copies
 
-    def fate(self, worker):
+    def fate(self, worker, counts_close=True):
         """When the worker may first be gone, and when it must be. Either can be never."""
         born = self.workers[worker]
         close, node = self.closes.get(worker), worker.split(".")[0] + "."
-        fates = [(close.start, close.end) if close else (inf, inf)]
+        fates = [(close.start, close.end) if close and counts_close else (inf, inf)]
         for fault in self.faults:
             is_hit = born.host in fault.hosts or born.slot in (fault.slots or ())
             # Whoever connects while a fault lasts has met the restarted node, or been let back in.

@@ -26,6 +26,7 @@ PUT_ERRORS = ("NotSaved", "StoreFull")
 # Under a cut between two hosts, no message may wait longer. The client itself takes up to 0.2 s.
 DETOUR = 3.2
 ROOM = 20
+CLOSE = 5
 
 
 class Judge:
@@ -231,8 +232,12 @@ class Judge:
 
     def explains_unsafe_mail(self, close):
         history = self.history
-        is_apart = any(history.is_apart(close, worker) for worker in history.workers)
-        return close.error in ("Timeout", "Expelled") and (history.own_trouble(close) or is_apart)
+        if close.error == "Expelled":
+            return history.fate(close.worker, counts_close=False)[0] < close.end
+        receivers = {send.to for send in self.of["send"] if send.worker == close.worker}
+        is_apart = any(history.is_apart(close, worker) for worker in receivers)
+        has_waited = close.error == "Timeout" and close.end - close.start > CLOSE - 0.1
+        return has_waited and bool(receivers) and (history.own_trouble(close) or is_apart)
 
     def has_ended(self, made, load):
         history = self.history

@@ -479,3 +479,27 @@ def test_a_falsified_record_breaks_a_promise(changes, promise):
     for key, facts in changes.items():
         events[key].update(facts)
     assert promise in objections(events)
+
+
+@pytest.mark.parametrize(
+    ("error", "seconds", "paused", "is_explained"),
+    [
+        ("Timeout", 5, 1, True),
+        ("Timeout", 5, 2, False),
+        ("Timeout", 0.001, 1, False),
+        ("Expelled", 5, 1, False),
+    ],
+)
+def test_a_close_may_fail_only_after_waiting_for_a_receiver(error, seconds, paused, is_explained):
+    close = Event(op="close", start=100, end=100 + seconds, worker="n0.1", error=error)
+    events = [
+        Event(op="run", start=0, end=0, hosts=4, copies=2),
+        *(Event(op="connect", start=1, end=1, worker=f"n{h}.1", host=h, slot=h) for h in range(3)),
+        Event(op="send", start=99, end=99, worker="n0.1", to="n1.1", number=1),
+        Event(op="fault", start=99, end=106, kind="frozen", hosts=[paused]),
+        close,
+    ]
+    judge = Judge.__new__(Judge)
+    judge.history = History(events)
+    judge.of = judge.history.of
+    assert judge.explains_unsafe_mail(close) == is_explained

@@ -1107,6 +1107,7 @@ A bug that is not marked as open has been fixed, or is no fault.
 - [Bug 6381: long messages that wait fill their senders' own store](6381-waiting-bodies-fill-their-senders-store.md) **Open.**
 - [Bug 6431: puts wait for a group that nobody asks for](6431-puts-wait-for-a-group-that-nobody-asks-for.md)
 - [Bug 6433: a put waits a second before backups move](6433-a-put-waits-a-second-before-backups-move.md)
+- [Bug 6434: an expelled putter brings in whole runs of pages](6434-an-expelled-putter-brings-in-whole-runs.md)
 - [Bug 6451: a fetch that overtakes its push asks two sources](6451-a-fetch-that-overtakes-its-push-asks-two-sources.md)
 - [Bug 6461: unread receipts keep the room of freed arrays](6461-unread-receipts-keep-freed-room.md)
 - [Bug 6462: a lent array keeps its room until a late receipt](6462-a-lent-array-keeps-its-room-until-a-late-receipt.md)

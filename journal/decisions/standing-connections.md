@@ -8,8 +8,9 @@ summary: "Short values go unasked on connections that stand open for that. Takin
 **The loops stay in the chain.** A prototype that took them out of every hop after the put's room gained 14 to 24% of the median exchange, and nothing sure of the p99. About half of that came from its plainest part, in which bytes leave unasked and no request is made.
 Only that part was made safe. It replaces the guessing by which values had been sent ahead.
 
-**By itself it misses the 15% that a new path should gain.** Before short values were [lent](lending-short-values.md) it took 5 to 20% off the median. Lending landed first, and beside that it takes off 2 to 9%, and typically a tenth of the p99.
-It was kept because it replaces a mechanism, changes no rule of the protocol, and was the better at the median in every run in which the two took turns with all cores busy. It has about 500 more lines than what it replaces.
+**Over loopback it misses the 15% that a new path should gain by itself.** Before short values were [lent](lending-short-values.md) it took 5 to 20% off the median. Lending landed first, and beside that it takes off 2 to 9%, and typically a tenth of the p99.
+So its removal was made ready, and [both builds ran on separate machines](../runs/the-main-job-on-separate-machines.md), where a request costs a real round trip. **There it took 34 to 45% off the p99 of stepping ranks with 64 KB,** in all twelve pairs of runs, and 11 to 15% off the median.
+With 1 MB, which fills those links, it took 6 to 10% off the median, and it made no difference to `counts`. It was kept for the first of those. It has about 500 more lines than what it replaces, and changes no rule of the protocol.
 
 The prototype is "Try taking the loops out of an exchange's chain", and the next commit removes it. What stays is "Send short values unasked on standing connections, in place of guessing".
 
@@ -99,7 +100,7 @@ Here two clusters take turns every 16 steps within one run. One is the commit be
 With one rank on a host, a source that always used another thread took 1.70 ms. So the loop still sends while it has time, though it never reads such a connection. On an overloaded machine that load went from 5.07 to 5.82 in one run, and from 3.65 to 3.32 in the next.
 Whole runs of `bound`, one after another, were too noisy to tell: 3.89, 3.71 and 3.16 before, and 3.56, 3.17 and 4.68 with the draft.
 
-**Not timed here:** eight ranks on each of four hosts with a core each, real links, and `counts`. Six runs of a smaller `counts` all ran out of time while they were being set up.
+[Eight ranks on each of four hosts](stepping-ranks.md#all-together) were timed later. Six runs of a smaller `counts` all ran out of time while they were being set up.
 
 ## Wrong guesses
 

@@ -86,8 +86,24 @@ In the trial the end of a put yielded too. It does not now, since `put_async` an
 
 **The other quick gain was not kept.** To neither spin nor move bytes on the loop gave up to 4% of the median before the standing connections, and nothing sure after them. A lone exchange needs both, so it would have been one more rule.
 
+## All together
+
+These are of a quicker machine, with 32 AMD cores and Linux 7.3. Release builds took turns, in whole runs of 200 steps of 20 ms, and none lost over 0.5% of its time. The last build has the nodes of 90fb543c and the client library of 4c07bae4.
+
+| 1 MB, ms | p50 | p99 | the mean step's slowest | nodes' CPU for one |
+| --- | --- | --- | --- | --- |
+| sockets, beside the last build | 2.5, 3.1, 2.8 | 5.3, 6.3, 5.6 | 3.2, 4.0, 3.4 | |
+| ac44cf98 | 4.5, 4.2, 5.0 | 10.3, 9.3, 11.1 | 6.7, 6.0, 7.5 | 2.09, 1.96, 2.32 |
+| all the changes but the standing connections | 3.5, 3.7, 3.8 | 6.4, 7.5, 6.8 | 4.5, 5.0, 4.9 | 1.53, 1.63, 1.65 |
+| all, before the fix of bug 6471 | 3.1, 3.4, 3.9 | 6.8, 5.9, 8.3 | 4.0, 4.2, 5.3 | 1.41, 1.49, 1.74 |
+| **all** | 3.1, 3.4, 3.4 | 6.1, 7.0, 7.2 | 4.3, 4.5, 4.7 | 1.42, 1.58, 1.62 |
+
+With 4 MB, in one run each, the p50 and p99 went from 13.5 and 27.2 ms to 9.6 and 16.2. Sockets took 14.5 and 21.5, since they copy what the store now lends.
+
 ## What stands in the way
 
+- The p99 is about 0.7 of ac44cf98's, and the target is 0.6. In the last table that would be 6.2 ms, where the sockets' own is 5.6.
+- Of the nodes' 1.6 ms of CPU, the bytes now take about a quarter. The loop takes 0.7 ms in flat code that is cold at every step, and wake-ups of 40 µs each take much of the rest.
 - A program that keeps its array and its handle while it computes has only the yields of `send` and `fetch`, and so under half of the gain.
 - A thread that wakes on a computing rank's core later still waits for a tick. That is the gap to ranks that sleep: 7.1 to 8.2 ms against 6.7 to 7.2, in the three runs of the hold.
 - Kernels with 1,000 ticks a second, or with the scheduler of before 6.6, should have a shorter tail and a smaller gain. None was at hand.

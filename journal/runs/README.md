@@ -73,7 +73,7 @@
 - [Hundreds of machines](hundreds-of-machines.md). 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
 - [Safe mail, checked by an outsider](safe-mail-checked.md). Four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.
 - [The final figures](final-figures.md). Every run of 58809d91 beside three older builds and its peers, and ten minutes at full load, whose memory was not flat.
-- [The main job on separate machines](the-main-job-on-separate-machines.md). On sixty machines an exchange takes twice its limit, and slow machines make its p99. Stepping ranks match sockets with 1 MB, but not with 64 KB.
+- [The main job on separate machines](the-main-job-on-separate-machines.md). On sixty machines an exchange takes twice its limit, and slow machines make its p99. Stepping ranks match sockets with 1 MB, and with standing connections at 64 KB too.
 - [Two questions of scale](two-questions-of-scale.md). Bound ranks scale as sockets do. 10,240 ranks lose a host and no step, but their readers wait 2 s.
 - [What the fixes after ac44cf98 cost](counts-and-streams-beside-ac44cf98.md). 7dfe94c3 beside ac44cf98: the rate holds in the two runs that count, and a write of 40 fields blocks 16% longer.
 - [Where the time goes](where-the-time-goes.md). Each phase of an exchange beside its limit, on sixty machines and on one, and why the last are last.

@@ -103,7 +103,7 @@ With 4 MB, in one run each, the p50 and p99 went from 13.5 and 27.2 ms to 9.6 an
 ## What stands in the way
 
 - The p99 is about 0.7 of ac44cf98's, and the target is 0.6. In the last table that would be 6.2 ms, where the sockets' own is 5.6.
-- Of the nodes' 1.6 ms of CPU, the bytes now take about a quarter. The loop takes 0.7 ms in flat code that is cold at every step, and wake-ups of 40 µs each take much of the rest.
+- Of the nodes' 1.6 ms of CPU there, the bytes now take about a quarter. The loop takes 0.7 ms in flat code that is cold at every step, and wake-ups of 40 µs each take much of the rest.
 - A program that keeps its array and its handle while it computes has only the yields of `send` and `fetch`, and so under half of the gain.
 - A thread that wakes on a computing rank's core later still waits for a tick. That is the gap to ranks that sleep: 7.1 to 8.2 ms against 6.7 to 7.2, in the three runs of the hold.
 - Kernels with 1,000 ticks a second, or with the scheduler of before 6.6, should have a shorter tail and a smaller gain. None was at hand.

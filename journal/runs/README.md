@@ -72,6 +72,7 @@
 - [Has a node become dearer?](has-a-node-become-dearer.md). A node costs what it did at 8aeee3aa, and both builds collapse alike on too few cores. Streams add work on every host.
 - [Hundreds of machines](hundreds-of-machines.md). 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
 - [Safe mail, checked by an outsider](safe-mail-checked.md). Four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.
+- [Stepping ranks beside ac44cf98](stepping-ranks-beside-ac44cf98.md). On one machine, stepping ranks take 0.79 of ac44cf98's median and 0.67 of its p99, which is within 1.5 times sockets. The main job gains nothing.
 - [The final figures](final-figures.md). Every run of 58809d91 beside three older builds and its peers, and ten minutes at full load, whose memory was not flat.
 - [The main job on separate machines](the-main-job-on-separate-machines.md). On sixty machines an exchange takes twice its limit, and slow machines make its p99. Stepping ranks match sockets with 1 MB, and with standing connections at 64 KB too.
 - [Two questions of scale](two-questions-of-scale.md). Bound ranks scale as sockets do. 10,240 ranks lose a host and no step, but their readers wait 2 s.

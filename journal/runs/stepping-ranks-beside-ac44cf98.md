@@ -158,3 +158,22 @@ The newer build's second turn passed our limit of 400 s, where the others took 3
 
 Here `bound` ran for 3 s, with only sockets and the store. Lone exchanges are those of `bench/compare/pair_moorings.py`, back to back. Streams had at most 0.3% stolen, and a plain copy of their tiles took 6.4 to 9.6 ms.
 **Fortran writers were not timed.** With both builds the readers got no step, and we did not see why. We had not checked that our Fortran program compiled.
+
+## On a second machine
+
+Two more turns of 66f4b24a and ac44cf98 ran on other 32 AMD cores, under Linux 7.3, with the newer build first and the same seeds for both. Stolen time was not noted. All held the rate, and passed the gate with no error.
+
+| | ac44cf98 | now |
+| --- | --- | --- |
+| `counts --duration 15`: p50 | 21.9, 15.1 | 12.5, 19.4 |
+| p99 (sockets' beside it) | 91 (35), 81 (22) | 58 (19), 86 (32) |
+| longest | 141, 122 | 90, 229 |
+| `full --duration 24`: CPU seconds a GiB | 2.99, 2.61 | 2.76, 2.76 |
+| the longest 1 MB exchange | 11, 49 | 15, 9 |
+
+So the late producer did not show there, and `full` again shows no gain in CPU.
+
+## An objection under overload
+
+While 28 tests at once shared 16 cores, the audit's short run of a crowd objected to a `publish` of 5.5 s with no fault near. That was cf27c91d, and its record says that nodes mostly waited for cores.
+The run passed alone, and in both whole runs of the tests. A [like objection](testing-the-fixes-after-ac44cf98.md) came before these changes. We deleted the record by mistake, so the cause is not known.
